@@ -25,7 +25,7 @@ constexpr size_t kMostAhead = 9;
 constexpr int kSieveBits = 14;
 
 void store_replayed(const Attempt& attempt, const Stretch& stretch,
-                    std::vector<tensor::Entries> entries, Share& share) {
+                    std::vector<tensor::PackedEntries> entries, Share& share) {
   parallel_for(entries.size(),
                [&](size_t i, int /*slot*/) { stretch.drop_saved(entries[i], attempt.atom); });
   // Some of the restored cells have that stamp already, and stamps must not fall.
@@ -169,7 +169,7 @@ void replay(const Attempt& attempt, Team& team, const Stretch& stretch,
   });
   const size_t steps = readings.size();
   std::vector<std::vector<Fetched>> stripes(steps);
-  std::vector<std::vector<tensor::Entries>> entries(steps);
+  std::vector<std::vector<tensor::PackedEntries>> entries(steps);
   const auto owner = owners_within(ranges, *share.placement, team);
   // Most entries lie in no lost tile, and their first bits tell that without a search.
   std::bitset<1 << kSieveBits> may_be_lost;

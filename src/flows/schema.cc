@@ -55,8 +55,9 @@ void Schema::bin_times(std::span<Key> times) const {
 }
 
 bool Schema::are_bins(std::span<const Key> times) const {
-  return is_flows() &&
-         std::ranges::all_of(times, [&](Key time) { return time == bin_of(time.low); });
+  Key last;
+  const auto is_bin = [&](Key time) { return std::exchange(last, time) == time || time == bin_of(time.low); };
+  return is_flows() && std::ranges::all_of(times, is_bin);
 }
 
 Schema Schema::described(const std::vector<std::string>& mode_names, uint64_t bin_seconds) {

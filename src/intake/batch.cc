@@ -1,6 +1,10 @@
 #include "intake/batch.h"
 
 #include "flows/batch.h"
+#include "tensor/hashing.h"
+#include "tensor/loops.h"
+#include "tensor/packed_entries.h"
+#include "tensor/packing.h"
 
 namespace tidecp::intake {
 namespace {
@@ -8,6 +12,9 @@ namespace {
 ledger::CountKinds kinds_of(std::span<const double> counts) {
   constexpr double kLargestExact = 0x1p40;  // Thousands of these still add up without rounding.
   ledger::CountKinds kinds;
+  std::array<uint32_t, 1024> whole;
+  while (!counts.empty() && tensor::to_whole(tensor::slice(counts, 0, whole.size()), whole.data()))
+    counts = counts.subspan(std::min(counts.size(), whole.size()));
   for (const double count : counts) {
     kinds.inexact |= std::abs(count) > kLargestExact ||
                      count != static_cast<double>(static_cast<int64_t>(count));
@@ -16,25 +23,55 @@ ledger::CountKinds kinds_of(std::span<const double> counts) {
   return kinds;
 }
 
-// By linear counting: each label sets one of m bits, and n different ones leave m exp(-n / m)
-// unset.
-uint64_t count_labels(const tensor::Entries& entries, LabelSample* sample) {
-  std::vector<uint64_t> words(std::bit_ceil(entries.size() * entries.modes() / 64 + 1));
-  const double bits = 64.0 * words.size();
-  double unset = bits;
-  for (int mode = 0; mode < entries.modes(); ++mode) {
-    for (const Key key : entries.keys[mode]) {
-      const uint64_t place = hash(key, mode);
-      uint64_t& word = words[(place / 64) & (words.size() - 1)];
-      const uint64_t bit = uint64_t{1} << (place % 64);
-      if (sample != nullptr && sample->known.samples(place) && (word & bit) == 0) {
-        sample->hashes.push_back(place);
-      }
+// Counts labels by linear counting: each sets one of m bits, and n different ones leave
+// m exp(-n / m) unset.
+class LabelCounter {
+ public:
+  LabelCounter(size_t keys, LabelSample* sample)
+      : words_(std::bit_ceil(keys / 64 + 1)), sample_(sample) {}
+
+  // `hashes` are the labels' digest_term().
+  void add(std::span<const uint64_t> hashes) {
+    uint64_t* const words = words_.data();
+    const size_t mask = words_.size() - 1;
+    for (const uint64_t hash : hashes) {
+      uint64_t& word = words[hash / 64 & mask];
+      const uint64_t bit = uint64_t{1} << hash % 64;
+      if (sample_ != nullptr && sample_->known.samples(hash) && (word & bit) == 0) sample_->hashes.push_back(hash);
       word |= bit;
     }
   }
-  for (const uint64_t word : words) unset -= std::popcount(word);
-  return std::llround(bits * std::log(bits / unset));
+
+  uint64_t count() const {
+    const double bits = 64.0 * words_.size();
+    double unset = bits;
+    for (const uint64_t word : words_) unset -= std::popcount(word);
+    return std::llround(bits * std::log(bits / unset));
+  }
+
+ private:
+  std::vector<uint64_t> words_;
+  LabelSample* sample_;
+};
+
+// Returns Entries::digest(), and counts the labels by the same hashes.
+uint64_t digest_and_count(const tensor::PackedEntries& entries, LabelCounter& labels) {
+  static constexpr std::array<double, 512> kZeros{};
+  std::array<uint64_t, kZeros.size()> room;
+  uint64_t digest = 0;
+  for (size_t first = 0; first < entries.size(); first += room.size()) {
+    const std::span terms = tensor::slice(room, 0, entries.size() - first);
+    std::array<uint64_t, room.size()> names{};
+    for (int mode = 0; mode < entries.modes(); ++mode) {
+      entries.keys[mode].all().slice(first, terms.size()).hash(mode, terms.data());
+      std::ranges::transform(terms, names, names.begin(), std::plus());
+      const bool has_streaks = mode + 1 == entries.modes();
+      labels.add(has_streaks ? std::span(terms.begin(), std::ranges::unique(terms).begin()) : terms);
+    }
+    digest += tensor::digest_changes(tensor::slice(names, 0, terms.size()), kZeros.data(),
+                                     &entries.counts[first]);
+  }
+  return digest;
 }
 
 uint64_t median(const TimeCounts& times, uint64_t entries) {
@@ -61,35 +98,38 @@ uint32_t digest_rows(const tensor::Entries& entries) {
 
 TimeCounts count_times(const tensor::Entries& entries) {
   TimeCounts times;
-  auto bin = times.end();
-  for (size_t i = 0; i < entries.size(); ++i) {
-    const uint64_t time = entries.keys.back()[i].low;
-    if (bin == times.end() || bin->first != time) bin = times.try_emplace(time).first;
-    ++bin->second;
-  }
+  if (entries.empty()) return times;
+  const std::span keys(entries.keys.back());
+  tensor::for_each_streak(keys, [&](size_t first, size_t end) { times[keys[first].low] += end - first; });
   return times;
 }
 
 Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
                  tensor::Entries entries, TimeCounts& times, std::optional<uint64_t> horizon,
                  LabelSample* sample) {
-  Batch batch{{std::move(id), entries.digest(), entries.size(), {}, kinds_of(entries.counts)}};
-  if (horizon) {
+  Batch batch{{std::move(id), 0, entries.size(), {}, kinds_of(entries.counts)}};
+  // The digest is of what was sent.
+  std::optional<uint64_t> digest;
+  if (horizon && (times.empty() || times.rbegin()->first > *horizon)) {
+    digest = entries.digest();
     times.erase(times.upper_bound(*horizon), times.end());
     entries.keep_times({}, {0, *horizon});
     batch.stub.rows.ahead_of_clock = batch.stub.entries - entries.size();
   }
+  const tensor::PackedEntries packed(std::exchange(entries, {}));
+  LabelCounter labels(packed.size() * packed.modes(), sample);
+  batch.stub.digest = digest.value_or(digest_and_count(packed, labels));
   // With no entries, the times are such as to add nothing to a stripe's.
   batch.times = {{.first = tensor::Times().last, .last = {}}};
-  if (!entries.empty()) {
-    const auto [first, last] = std::ranges::minmax(entries.keys.back());
+  if (!packed.empty()) {
+    const auto [first, last] = packed.times().bounds();
     batch.times = {{first, last}};
     if (move) move->last_row = last.low;
   }
   batch.move = {std::move(move)};
-  batch.time = median(times, entries.size());
-  batch.labels = {count_labels(entries, sample)};
-  batch.entries = wire::encode(entries);
+  batch.time = median(times, packed.size());
+  batch.labels = {labels.count()};
+  batch.entries = wire::encode(packed);
   return batch;
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "tensor/cells.h"
-#include "tensor/entries.h"
+#include "tensor/packed_entries.h"
 #include "tensor/tile.h"
 
 namespace tidecp::tensor {
@@ -45,8 +45,9 @@ class CellStore {
 
   // Adds the entries, and returns what changed, each cell once. Throws kInvalid, with no effect on
   // the cells, if an entry lies in no tile or has the wrong number of modes.
+  Cells apply(std::span<const PackedEntries> batches, Stamp stamp = 0);
   Cells apply(std::span<const Entries> batches, Stamp stamp = 0);
-  Cells apply(const Entries& batch, Stamp stamp = 0) { return apply({&batch, 1}, stamp); }
+  Cells apply(const Entries& batch, Stamp stamp = 0) { return apply(std::span(&batch, 1), stamp); }
 
   // Lets apply() keep about this much memory for the counts of the open bin. At first
   // there is none, which suits a store that gets few entries.

@@ -1,7 +1,6 @@
 // The hot path of a store: entries become changes.
 
 #include "tensor/cell_store.h"
-#include "tensor/hashing.h"
 #include "tensor/loops.h"
 
 namespace tidecp::tensor {
@@ -55,7 +54,7 @@ class TileFinder {
 
 // Adjacent entries of one batch, and what is learned about them.
 struct Chunk {
-  const Entries* batch;
+  const PackedEntries* batch;
   size_t first;
   size_t size;
 
@@ -65,14 +64,18 @@ struct Chunk {
   Buffer<uint64_t> names;
   Buffer<double> counts;
 
-  std::span<const Key> keys(int mode) const { return slice(batch->keys[mode], first, size); }
+  // The keys that a dictionary lacked, and their places in `indexes`.
+  struct Absent {
+    Buffer<Key> keys;
+    Buffer<uint32_t> places;
+  };
+  std::array<Absent, kMaxModes> absent;
 
-  void group(const TileFinder& tiles, Atom atom);
+  KeySpan keys(int mode) const { return batch->keys[mode].all().slice(first, size); }
 
-  // Leaves Dictionary::kAbsent for the keys that are new.
   void locate(const TileFinder& tiles, Atom atom,
               std::span<const std::shared_ptr<Dictionary>> dictionaries);
-
+  void note_absent(int mode);
   void add_absent(int mode, Dictionary& dictionary);
 
   void prefetch(size_t tile, int modes) const {
@@ -87,38 +90,56 @@ struct Chunk {
   }
 };
 
-void Chunk::group(const TileFinder& tiles, Atom atom) {
-  Buffer<Position> positions(size);
-  hash_positions(batch->keys, atom, first, positions);
-  order.emplace(tiles.find(positions), tiles.size());
-}
-
 void Chunk::locate(const TileFinder& tiles, Atom atom,
                    std::span<const std::shared_ptr<Dictionary>> dictionaries) {
   const auto in_order = [&]<class T>(const T* column, Buffer<T>& out) {
     out.resize(size);
     gather(column, order->all(), out.data());
   };
-  group(tiles, atom);
+  Buffer<uint64_t> sums(size);
+  keys(0).hash(0, sums.data());
   Buffer<uint64_t> hashes(size);
-  hash_keys(keys(0), 0, hashes.data());
+  std::ranges::copy(sums, hashes.begin());
+  batch->complete_positions(atom, first, hashes);
+  order.emplace(tiles.find(hashes), tiles.size());
+  for (int mode = 1; mode < batch->modes(); ++mode) {
+    keys(mode).hash(mode, hashes.data());
+    std::ranges::transform(sums, hashes, sums.begin(), std::plus());
+  }
+  in_order(sums.data(), names);
+  in_order(&batch->counts[first], counts);
   Buffer<Index> found(size);
   for (int mode = 0; mode < batch->modes(); ++mode) {
-    if (mode > 0) add_hashes(keys(mode), mode, hashes.data());
     dictionaries[mode]->find(keys(mode), found);
     in_order(found.data(), indexes[mode]);
+    note_absent(mode);
   }
-  in_order(hashes.data(), names);
-  in_order(&batch->counts[first], counts);
+}
+
+void Chunk::note_absent(int mode) {
+  const Buffer<Index>& found = indexes[mode];
+  auto& [new_keys, places] = absent[mode];
+  new_keys.resize(std::ranges::count(found, Dictionary::kAbsent));
+  if (new_keys.empty()) return;
+  places.resize(new_keys.size() + 1);
+  for (uint32_t i = 0, count = 0; i < size; ++i) {
+    places[count] = i;
+    count += found[i] == Dictionary::kAbsent;
+  }
+  const KeySpan all = keys(mode);
+  for (size_t k = 0; k < new_keys.size(); ++k) new_keys[k] = all[order->all()[places[k]]];
 }
 
 void Chunk::add_absent(int mode, Dictionary& dictionary) {
-  dictionary.add_absent([&](size_t i) { return keys(mode)[order->all()[i]]; }, indexes[mode]);
+  const auto [new_keys, places] = std::exchange(absent[mode], {});
+  Buffer<Index> added(new_keys.size());
+  dictionary.add_new(new_keys, added);
+  for (size_t k = 0; k < added.size(); ++k) indexes[mode][places[k]] = added[k];
 }
 
-std::vector<Chunk> chunks_of(std::span<const Entries> batches, int modes) {
+std::vector<Chunk> chunks_of(std::span<const PackedEntries> batches, int modes) {
   std::vector<Chunk> chunks;
-  for (const Entries& batch : batches) {
+  for (const PackedEntries& batch : batches) {
     if (!batch.empty() && batch.modes() != modes) {
       throw Error(Code::kInvalid, "entries have {} modes, and the tensor {}", batch.modes(), modes);
     }
@@ -154,6 +175,15 @@ Buffer<uint64_t> collect(std::span<const Chunk> chunks, size_t tile, Table& tabl
 }  // namespace
 
 Cells CellStore::apply(std::span<const Entries> batches, Stamp stamp) {
+  std::vector<PackedEntries> packed(batches.size());
+  size_t entries = 0;
+  for (const Entries& batch : batches) entries += batch.size();
+  parallel_if_large(entries, batches.size(),
+                    [&](size_t i, int /*slot*/) { packed[i] = PackedEntries(batches[i]); });
+  return apply(packed, stamp);
+}
+
+Cells CellStore::apply(std::span<const PackedEntries> batches, Stamp stamp) {
   std::vector<Chunk> chunks = chunks_of(batches, modes());
   size_t entries = 0;
   for (const Chunk& chunk : chunks) entries += chunk.size;

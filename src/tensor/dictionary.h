@@ -8,6 +8,7 @@
 
 #include "base/key.h"
 #include "tensor/block.h"
+#include "tensor/key_column.h"
 #include "tensor/labels.h"
 
 namespace tidecp::tensor {
@@ -18,32 +19,45 @@ class Dictionary {
  public:
   static constexpr Index kAbsent = ~Index{0};
 
-  // A hash table of indexes. The bits that an index does not need hold a tag from its key's hash.
-  // A bucket is a cache line, which fills from its start and overflows into the next.
+  // A hash table of indexes. For keys with the usual prefix the hash is one to one, and a slot and
+  // the number of its bucket hold all of it. So finding such a key takes one cache miss. Any other
+  // is compared with the label of its index.
   struct Slots {
-    static constexpr size_t kBucket = 16;
+    static constexpr uint8_t kExact = 128;
 
-    Buffer<Index> table;
-    Index index_mask = 0;
+    // It fills from its start, and overflows into the next.
+    struct alignas(64) Bucket {
+      static constexpr size_t kSlots = 12;
 
-    Index tag(uint64_t hash) const { return static_cast<Index>(hash) & ~index_mask; }
-    size_t home(uint64_t hash) const { return ((hash >> 32) * table.size() >> 32) & -kBucket; }
-    size_t after(size_t slot) const { return slot + 1 == table.size() ? 0 : slot + 1; }
-    size_t first_free(uint64_t hash) const;
-    void prefetch(uint64_t hash) const { __builtin_prefetch(&table[home(hash)]); }
-    void insert(uint64_t hash, Index index) { table[first_free(hash)] = tag(hash) | index; }
+      std::array<Index, kSlots> words;    // An index, under the middle bits of its key's hash.
+      std::array<uint8_t, kSlots> marks;  // Its lowest seven bits, and kExact if it tells the key.
+      uint32_t used;
+    };
+
+    Buffer<Bucket> buckets;
+    int index_bits = 0;
+    Key prefix;
+
+    uint32_t hash(Key key) const;
+    size_t home(uint32_t hash) const { return hash * buckets.size() >> 32; }
+    size_t after(size_t bucket) const { return bucket + 1 == buckets.size() ? 0 : bucket + 1; }
+    Index tag(uint32_t hash) const { return hash >> 7 << index_bits; }
+    void prefetch(uint32_t hash) const { __builtin_prefetch(&buckets[home(hash)]); }
+    void insert(Key key, uint32_t hash, Index index);
   };
 
   Dictionary();
 
   // Sets indexes[i] to the index of keys[i], or kAbsent.
   void find(std::span<const Key> keys, std::span<Index> indexes) const;
+  void find(KeySpan keys, std::span<Index> indexes) const;
 
   // Replaces each indexes[i] that is kAbsent by the index of key_at(i), adding that if it is new.
   void add_absent(absl::FunctionRef<Key(size_t i)> key_at, std::span<Index> indexes);
 
-  // The index of each key, adding those that are new.
+  // The index of each key, adding those that are new. The second suits keys that mostly are.
   std::vector<Index> add(std::span<const Key> keys);
+  void add_new(std::span<const Key> keys, std::span<Index> indexes);
 
   void reserve(size_t labels);
 
@@ -51,11 +65,11 @@ class Dictionary {
   size_t bytes() const;
 
  private:
-  // Each takes at most one group of keys.
-  void find_hashed(std::span<const Key> keys, std::span<Index> found) const;
-  void find_group(std::span<const Key> keys, std::span<Index> found) const;
-  Index search(Key key, uint64_t hash) const;
-  void add_new(std::span<const Key> keys, std::span<Index> indexes);
+  // Each takes at most one group of keys. A KeySpan has the prefix of the slots.
+  void find_keys(std::span<const Key> keys, std::span<Index> found) const;
+  void find_group(KeySpan keys, std::span<Index> found) const;
+  void find_hashed(KeySpan keys, std::span<Index> found) const;
+  Index search(Key key, uint32_t hash) const;
   void make_room(size_t labels);
 
   mutable std::shared_mutex mutex_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
 
 namespace tidecp::tensor {
 namespace {
@@ -57,6 +58,25 @@ TEST(Dictionary, FindsSmallKeysAndRepeatedOnesAmongOthers) {
     for (size_t i = 0; i < keys.size(); ++i) {
       ASSERT_EQ(found[i], expected.try_emplace(keys[i], expected.size()).first->second);
     }
+  }
+}
+
+// A slot is trusted without a look at its label, so no other key may pass for its own.
+TEST(Dictionary, NoKeyPassesForAnotherAtAnySize) {
+  const auto host = [](uint64_t i) { return Key{i % 16 == 5, uint64_t{0xffff} << 32 | i}; };
+  std::vector<Key> strangers(2'000'000);
+  for (size_t i = 0; i < strangers.size(); ++i) strangers[i] = host(mix(i + 1) >> 33 | 1U << 31);
+  const KeyColumn column(strangers);
+  std::vector<Index> found(strangers.size());
+  Dictionary dictionary;
+  for (std::vector<Key> keys; keys.size() < 1'000'000;) {
+    for (size_t size = 3 * keys.size() + 5; keys.size() < size;) keys.push_back(host(keys.size()));
+    dictionary.add(keys);
+    dictionary.find(column.all(), found);
+    ASSERT_EQ(std::ranges::count(found, Dictionary::kAbsent), found.size());
+    std::vector<Index> own(keys.size());
+    dictionary.find(KeyColumn(keys).all(), own);
+    ASSERT_TRUE(std::ranges::equal(own, std::views::iota(size_t{0}, keys.size())));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tensor/packed_entries.h"
 #include "tensor/test_data.h"
 
 namespace tidecp::tensor {
@@ -78,6 +79,57 @@ TEST(Entries, ScatterByPosition) {
   }
   EXPECT_EQ(entries.scatter(3, Atom::kFibre, [](Position position) { return position % 5; }),
             expected);
+}
+
+// One key in `other_one_in` has a prefix of its own, and all others have that of `high`.
+Entries mixed_entries(std::mt19937_64& random, size_t size, uint64_t high, uint64_t other_one_in) {
+  const auto key = [&] {
+    const uint64_t shift = random() % 64;
+    return random() % other_one_in == 0 ? Key{random() >> shift, random()} : Key{high, random() % 500};
+  };
+  Entries entries(4);
+  while (entries.size() < size) entries.append({key(), key(), key(), key()}, 1 + random() % 3);
+  return entries;
+}
+
+TEST(PackedEntries, DoAllThatEntriesDo) {
+  std::mt19937_64 random(1);
+  for (const uint64_t other_one_in : {1, 2, 10, 1'000'000}) {
+    Entries all(4);
+    std::vector<PackedEntries> parts;
+    for (const size_t size : {1, 0, 3000, 7, 700}) {
+      const Entries some = mixed_entries(random, size, size % 3, other_one_in);
+      all.append(some);
+      parts.push_back(wire::decode<PackedEntries>(wire::encode(some)));
+    }
+    PackedEntries packed = PackedEntries::join(parts);
+    EXPECT_EQ(wire::decode<Entries>(wire::encode(packed)), all);
+    const auto [least, greatest] = std::ranges::minmax(all.keys.back());
+    EXPECT_EQ(packed.times().bounds(), std::pair(least, greatest));
+    for (const Atom atom : {Atom::kFibre, Atom::kSegment}) {
+      const auto part_of = [](Position at) { return (at >> 32 ^ at) % 4; };
+      const std::vector<Entries> expected = all.scatter(3, atom, part_of);
+      const std::vector<PackedEntries> dealt = packed.scatter(3, atom, part_of);
+      for (size_t part = 0; part < 3; ++part) EXPECT_EQ(dealt[part].unpacked(), expected[part]);
+    }
+    all.keep_times({0, 100});
+    packed.keep_times({0, 100});
+    EXPECT_EQ(packed.unpacked(), all);
+  }
+}
+
+// Other releases read and write these with the code that all messages use.
+TEST(PackedEntries, ListTheirKeysAsAnyListOfKeysIsEncoded) {
+  for (int bits = 0; bits < 64; ++bits) {
+    const Key key{uint64_t{1} << bits, ~uint64_t{0} >> bits};
+    const KeyColumn column(std::vector(20, key));
+    wire::Writer writer;
+    column.write_keys(writer);
+    const Bytes bytes = writer.take() + Bytes(16, '\xff');
+    EXPECT_TRUE(bytes.substr(1).starts_with(wire::encode(std::vector{key})));
+    wire::Reader reader(bytes);
+    EXPECT_EQ(KeyColumn::read_keys(reader, 20).to_vector(), column.to_vector());
+  }
 }
 
 }  // namespace

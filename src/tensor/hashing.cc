@@ -23,6 +23,16 @@ void chain_hashes(std::span<const Key> keys, uint64_t* __restrict hashes) {
   for (size_t i = 0; i < keys.size(); ++i) hashes[i] = hash(keys[i], hashes[i]);
 }
 
+void hash_lows(Key prefix, std::span<const uint32_t> lows, uint64_t seed,
+               uint64_t* __restrict hashes) {
+  for (size_t i = 0; i < lows.size(); ++i) hashes[i] = hash({prefix.high, prefix.low | lows[i]}, seed);
+}
+
+void chain_lows(Key prefix, std::span<const uint32_t> lows, uint64_t* __restrict hashes) {
+  for (size_t i = 0; i < lows.size(); ++i)
+    hashes[i] = hash({prefix.high, prefix.low | lows[i]}, hashes[i]);
+}
+
 void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
                     std::span<Position> positions) {
   Position* __restrict const out = positions.data();
@@ -88,12 +98,13 @@ size_t list_unlike(std::span<const Key> keys, Key usual, int low_bits, uint32_t*
   size_t count = 0;
   for (size_t first = 0; first < keys.size(); first += differs.size()) {
     const size_t size = std::min(differs.size(), keys.size() - first);
+    uint64_t any = 0;
     for (size_t i = 0; i < size; ++i) {
       const Key key = keys[first + i];
       lows[first + i] = static_cast<uint32_t>(key.low);
-      differs[i] = ((key.high ^ usual.high) | (key.low ^ usual.low) >> low_bits) != 0;
+      any |= differs[i] = ((key.high ^ usual.high) | (key.low ^ usual.low) >> low_bits) != 0;
     }
-    count += list_covered({differs.data(), size}, ones.data(), first, listed + count);
+    if (any != 0) count += list_covered({differs.data(), size}, ones.data(), first, listed + count);
   }
   return count;
 }
@@ -116,6 +127,8 @@ namespace tidecp::tensor {
 HWY_EXPORT(hash_keys);
 HWY_EXPORT(add_hashes);
 HWY_EXPORT(chain_hashes);
+HWY_EXPORT(hash_lows);
+HWY_EXPORT(chain_lows);
 HWY_EXPORT(hash_positions);
 HWY_EXPORT(hash_cells);
 HWY_EXPORT(list_unlike);
@@ -137,6 +150,14 @@ void chain_hashes(std::span<const Key> keys, uint64_t* hashes) {
 void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
                     std::span<Position> positions) {
   HWY_DYNAMIC_DISPATCH(hash_positions)(columns, atom, first, positions);
+}
+
+void hash_lows(Key prefix, std::span<const uint32_t> lows, uint64_t seed, uint64_t* hashes) {
+  HWY_DYNAMIC_DISPATCH(hash_lows)(prefix, lows, seed, hashes);
+}
+
+void chain_lows(Key prefix, std::span<const uint32_t> lows, uint64_t* hashes) {
+  HWY_DYNAMIC_DISPATCH(chain_lows)(prefix, lows, hashes);
 }
 
 size_t list_unlike(std::span<const Key> keys, Key usual, int low_bits, uint32_t* lows,

@@ -17,6 +17,10 @@ void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes);
 // Replaces hashes[i] by hash(keys[i], hashes[i]).
 void chain_hashes(std::span<const Key> keys, uint64_t* hashes);
 
+// The same as hash_keys() and chain_hashes(), for the keys with this prefix and these lowest bits.
+void hash_lows(Key prefix, std::span<const uint32_t> lows, uint64_t seed, uint64_t* hashes);
+void chain_lows(Key prefix, std::span<const uint32_t> lows, uint64_t* hashes);
+
 // Sets positions[i] to the cell_position() of the keys at `first` + i in these columns.
 void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
                     std::span<Position> positions);

@@ -33,12 +33,6 @@ class Labels {
     __builtin_prefetch(long_keys_.data + (high == kLong ? low : 0));
   }
 
-  // Whether that gives this key in its first step. It takes no branch.
-  bool is_short_key(size_t index, Key key) const {
-    const auto [low, high] = codes_.data[index];
-    return ((key.low ^ (uint64_t{high} << 32 | low)) | key.high | uint64_t{high == kLong}) == 0;
-  }
-
   // Sets keys[i] to the key of indexes[i].
   void gather(std::span<const uint32_t> indexes, Key* keys) const;
 

@@ -108,7 +108,8 @@ void fill(CellStore& store, const generator::Stream& stream, const Options& opti
     std::vector<Entries> batches = make_batches(stream, first, end);
     if (options.scattered_times > 0) scatter_times(batches, options.scattered_times);
     const uint64_t entries = stream.entries_before(end) - stream.entries_before(first);
-    timed(totals.apply, [&] { return store.apply(batches, end); });
+    const std::vector<PackedEntries> packed(batches.begin(), batches.end());
+    timed(totals.apply, [&] { return store.apply(packed, end); });
     totals.most_bytes = std::max<double>(totals.most_bytes, store.bytes());
     const double before = totals.compact;
     totals.rewritten += timed(totals.compact, [&] { return store.compact(10 * entries); });
@@ -145,9 +146,9 @@ void time_intake(const generator::Stream& stream) {
         timed(seconds["parse"], [&] { return flows::decode_binary(schema, Values::kLog1p, body); });
     timed(seconds["digest"], [&] { return sent.digest(); });
     const Bytes logged = timed(seconds["encode"], [&] { return wire::encode(sent); });
-    const Entries read = timed(seconds["decode"], [&] { return wire::decode<Entries>(logged); });
-    timed(seconds["scatter"],
-          [&] { return read.scatter(9, Atom::kFibre, [](Position at) { return at % 9; }); });
+    const auto read = timed(seconds["decode"], [&] { return wire::decode<PackedEntries>(logged); });
+    const auto parts = timed(seconds["scatter"], [&] { return read.scatter(9, Atom::kFibre, [](Position at) { return at % 9; }); });
+    timed(seconds["encode parts"], [&] { return wire::encode(parts); });
   }
   fmt::print("before the store, ns an entry:");
   for (const auto& [stage, spent] : seconds) {

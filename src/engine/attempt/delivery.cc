@@ -10,7 +10,7 @@ namespace tidecp::engine {
 namespace {
 
 using ledger::StripeNumber;
-using tensor::Entries;
+using tensor::PackedEntries;
 
 // Each stripe costs its reader a few dozen messages, however small it is.
 constexpr uint64_t kStripeOverheadEntries = 500;
@@ -28,17 +28,51 @@ std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batche
   return bundles;
 }
 
+PackedEntries decode_bundle(std::span<const BytesView> batches) {
+  std::vector<PackedEntries> parts(batches.size());
+  std::ranges::transform(batches, parts.begin(), wire::decode<PackedEntries>);
+  return parts.size() == 1 ? std::move(parts.front()) : PackedEntries::join(parts);
+}
+
+// The seat of each position's owner, mostly by its leading bits alone. It borrows both arguments.
+class SeatFinder {
+ public:
+  SeatFinder(const partition::Placement& placement, const Team& team)
+      : placement_(placement), team_(team) {
+    by_prefix_.fill(kSeveral);
+    if (placement.size() >= by_prefix_.size()) return;
+    for (size_t tile = 0; tile < placement.size(); ++tile) {
+      const Range range = placement.range(tile);
+      for (size_t i = (range.first >> kShift) + 1; i < range.last >> kShift; ++i)
+        by_prefix_[i] = team.seat_of(placement.owner(tile));
+    }
+  }
+
+  size_t operator()(Position at) const {
+    const uint16_t seat = by_prefix_[at >> kShift];
+    return seat != kSeveral ? seat : team_.seat_of(placement_.owner_at(at));
+  }
+
+ private:
+  static constexpr int kShift = 51;
+  static constexpr uint16_t kSeveral = UINT16_MAX;
+
+  const partition::Placement& placement_;
+  const Team& team_;
+  std::array<uint16_t, size_t{1} << (64 - kShift)> by_prefix_;
+};
+
 void unpack_parts(BytesView bytes, std::vector<BytesView>& parts) {
   for (wire::Reader reader(bytes); !reader.rest().empty();) {
     parts.push_back(reader.raw(reader.count()));
   }
 }
 
-std::vector<Entries> decode_all(std::span<const Bytes> incoming) {
+std::vector<PackedEntries> decode_all(std::span<const Bytes> incoming) {
   std::vector<BytesView> parts;
   for (const Bytes& bytes : incoming) unpack_parts(bytes, parts);
-  std::vector<Entries> entries(parts.size());
-  parallel_for(parts.size(), [&](size_t i, int) { entries[i] = wire::decode<Entries>(parts[i]); });
+  std::vector<PackedEntries> entries(parts.size());
+  parallel_for(parts.size(), [&](size_t i, int) { entries[i] = wire::decode<PackedEntries>(parts[i]); });
   return entries;
 }
 
@@ -114,12 +148,10 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
   }
 
   const auto bundles = bundle(batches, team.size());
-  std::vector<Entries> mine(bundles.size());
+  std::vector<PackedEntries> mine(bundles.size());
   std::vector<std::vector<Bytes>> theirs(bundles.size(), std::vector<Bytes>(team.size()));
   parallel_for(bundles.size(), [&](size_t i, int) {
-    auto entries = wire::decode<Entries>(bundles[i].front());
-    for (const BytesView batch : bundles[i].subspan(1))
-      entries.append(wire::decode<Entries>(batch));
+    PackedEntries entries = decode_bundle(bundles[i]);
     if (window_start) entries.keep_times(*window_start);
     if (!seat_at) {
       mine[i] = std::move(entries);
@@ -146,11 +178,11 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
   const std::vector<Bytes> incoming = readers.empty() ? team.exchange(std::move(outgoing))
                                                       : team.scatter(std::move(outgoing), readers);
   std::ranges::move(decode_all(incoming), std::back_inserter(mine));
-  std::erase_if(mine, [](const Entries& entries) { return entries.empty(); });
+  std::erase_if(mine, [](const PackedEntries& entries) { return entries.empty(); });
   return {std::move(mine), std::move(sent)};
 }
 
-std::vector<Entries> deliver_round(const Attempt& attempt, Team& team, const RoundStripes& stripes,
+std::vector<PackedEntries> deliver_round(const Attempt& attempt, Team& team, const RoundStripes& stripes,
                                    const Shared<partition::Placement>& placement,
                                    std::optional<Key> window_start, bool is_logged) {
   const auto& [own, readers] = stripes;
@@ -161,7 +193,7 @@ std::vector<Entries> deliver_round(const Attempt& attempt, Team& team, const Rou
     is_logged &= fetched.stripe->writer == attempt.self();
     round.stripes[fetched.number] = fetched.stripe->receipt.id;
   }
-  const auto owner = [&](Position at) { return team.seat_of(placement->owner_at(at)); };
+  const SeatFinder owner(*placement, team);
   Delivery delivery = deliver(team, own, window_start, attempt.atom, owner, is_logged, readers);
   round.parts = std::move(delivery.sent);
   if (is_logged)

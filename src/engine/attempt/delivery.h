@@ -2,7 +2,7 @@
 
 #include "base/ranges.h"
 #include "engine/attempt/site.h"
-#include "tensor/entries.h"
+#include "tensor/packed_entries.h"
 
 namespace tidecp::engine {
 
@@ -25,7 +25,7 @@ ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber afte
                                ledger::StripeNumber limit) LOCKED;
 
 struct Delivery {
-  std::vector<tensor::Entries> entries;
+  std::vector<tensor::PackedEntries> entries;
   std::map<NodeId, Bytes> sent;  // If they were asked for: the parts, this member's own included.
 };
 
@@ -58,7 +58,7 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
 
 // Collective. Delivers a round's stripes to the owners in `placement`. If the round `is_logged`,
 // the DeliveryLog gets what this member sent.
-std::vector<tensor::Entries> deliver_round(const Attempt& attempt, Team& team,
+std::vector<tensor::PackedEntries> deliver_round(const Attempt& attempt, Team& team,
                                            const RoundStripes& stripes,
                                            const Shared<partition::Placement>& placement,
                                            std::optional<Key> window_start, bool is_logged);

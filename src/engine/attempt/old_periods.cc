@@ -150,19 +150,19 @@ CellTotals OldPeriods::total(Team& team, const CellStore& store) {
   return CellTotals::of_team(team, CellTotals::of(store) + deferred_totals_);
 }
 
-std::vector<Region> OldPeriods::note_entries(std::span<const tensor::Entries> entries,
+std::vector<Region> OldPeriods::note_entries(std::span<const tensor::PackedEntries> entries,
                                              ledger::StripeNumber through) {
   if (periods_.empty()) return {};
   const Key last = periods_.back().times.last;
   const auto end_of = [](const Period& period) { return period.times.last; };
-  for (const tensor::Entries& part : entries) {
-    for (const Key time : part.keys.back()) {
-      if (time > last) continue;
+  for (const tensor::PackedEntries& part : entries) {
+    part.times().for_each_streak([&](Key time, size_t first, size_t end) {
+      if (time > last) return;
       Period& period = *std::ranges::lower_bound(periods_, time, {}, end_of);
-      if (!period.times.contains(time)) continue;
+      if (!period.times.contains(time)) return;
       period.changed_in = through;
-      ++period.entries;
-    }
+      period.entries += end - first;
+    });
   }
   std::vector<Region> named;
   for (const Period& period : periods_) {

@@ -30,7 +30,7 @@ class OldPeriods {
   CellTotals total(Team& team, const tensor::CellStore& store);
 
   // Returns the deferred regions that the store must get before it can take these entries.
-  std::vector<ledger::Region> note_entries(std::span<const tensor::Entries> entries,
+  std::vector<ledger::Region> note_entries(std::span<const tensor::PackedEntries> entries,
                                            ledger::StripeNumber through);
 
   // The counts, and when this worker last changed each period, for recall() after a restart.

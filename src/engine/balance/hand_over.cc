@@ -7,7 +7,7 @@
 namespace tidecp::engine {
 
 using partition::Placement;
-using tensor::Entries;
+using tensor::PackedEntries;
 
 void HandOver::note_spread(const partition::Edits& edits) {
   for (const Placement::Edit& edit : edits) spread_at_.insert(edit.first);
@@ -49,22 +49,22 @@ void HandOver::catch_up(Team& team, std::span<const Range> ranges, Share& planne
   const auto seat_at = owners_within(ranges, *planned.placement, team);
   std::vector<Bytes> outgoing(team.size());
   for (size_t round = 0; round < missed_.size(); ++round) {
-    for (const Entries& entries : missed_[round]) {
-      const std::vector<Entries> parts =
+    for (const PackedEntries& entries : missed_[round]) {
+      const std::vector<PackedEntries> parts =
           entries.scatter(team.size(), planned.store.atom(), seat_at);
       for (size_t seat = 0; seat < team.size(); ++seat) {
         if (!parts[seat].empty()) outgoing[seat] += wire::encode(round) + wire::encode(parts[seat]);
       }
     }
   }
-  std::vector<std::vector<Entries>> arrived(missed_.size());
+  std::vector<std::vector<PackedEntries>> arrived(missed_.size());
   for (const Bytes& bytes : team.exchange(std::move(outgoing))) {
     for (wire::Reader reader(bytes); !reader.rest().empty();) {
-      std::vector<Entries>& round = arrived.at(reader.get<size_t>());
-      round.push_back(reader.get<Entries>());
+      std::vector<PackedEntries>& round = arrived.at(reader.get<size_t>());
+      round.push_back(reader.get<PackedEntries>());
     }
   }
-  for (const std::vector<Entries>& round : arrived) planned.store.apply(round, planned.through);
+  for (const std::vector<PackedEntries>& round : arrived) planned.store.apply(round, planned.through);
 }
 
 }  // namespace tidecp::engine

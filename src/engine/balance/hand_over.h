@@ -15,7 +15,7 @@ class HandOver {
  public:
   explicit HandOver(const Share& snapshot) : before_(snapshot.placement) {}
 
-  void note_round(std::vector<tensor::Entries> entries) { missed_.push_back(std::move(entries)); }
+  void note_round(std::vector<tensor::PackedEntries> entries) { missed_.push_back(std::move(entries)); }
   void note_spread(const partition::Edits& edits);
   void note_dropped_cells() { is_void_ = true; }
 
@@ -28,7 +28,7 @@ class HandOver {
   void catch_up(Team& team, std::span<const Range> ranges, Share& planned) const;
 
   Shared<partition::Placement> before_;
-  std::vector<std::vector<tensor::Entries>> missed_;  // By round.
+  std::vector<std::vector<tensor::PackedEntries>> missed_;  // By round.
   std::set<Position> spread_at_;
   bool is_void_ = false;
 };

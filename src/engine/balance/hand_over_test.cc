@@ -22,14 +22,14 @@ class Member {
     share.store.recut(ranges_of(*share.placement, self()));
   }
 
-  std::vector<tensor::Entries> round() {
+  std::vector<tensor::PackedEntries> round() {
     const tensor::Entries all = tensor::random_entries(random_, kModes, 2000, 3000);
     tensor::add_counts(counts_, all);
     tensor::Matrix values(all.size(), rows_.width());
     for (size_t i = 0; i < all.size(); ++i) values(i, 0) = static_cast<float>(random_() % 1000);
     rows_ = rows_.with(0, all.keys[0], values);
     share.model.rows = rows_.within(ranges_of(*share.placement, self()));
-    const std::vector mine = {own_part(all)};
+    const std::vector mine = {tensor::PackedEntries(own_part(all))};
     share.store.apply(mine);
     return mine;
   }

@@ -36,7 +36,7 @@ bool Rebalances::after_round(const Step& /*step*/) {
   return changed;
 }
 
-void Rebalances::note_entries(std::vector<tensor::Entries>& entries) {
+void Rebalances::note_entries(std::vector<tensor::PackedEntries>& entries) {
   if (hand_over_) hand_over_->note_round(std::move(entries));
 }
 

@@ -25,7 +25,7 @@ class Rebalances : public CommandedJob<RebalanceCommand> {
   void note_tallies(std::span<const Tally> before, std::span<const Tally> now) override LOCKED;
   bool before_round(const Step& step) override;
   bool after_round(const Step& step) override;
-  void note_entries(std::vector<tensor::Entries>& entries) override;
+  void note_entries(std::vector<tensor::PackedEntries>& entries) override;
 
   // The share has lost cells that a job which is under way still has.
   void note_dropped_cells();

@@ -172,13 +172,13 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   uint64_t routed = 0;
   for (const Fetched& fetched : stripes.own) routed += fetched.stripe->entries;
   // No recovery in a load is quick, and a load needs the disk.
-  std::vector<tensor::Entries> entries =
+  std::vector<tensor::PackedEntries> entries =
       deliver_round(attempt_, team_, std::exchange(stripes, {}), share_.placement,
                     share_.window_start, /*is_logged=*/step.round != RoundKind::kCellsOnly);
 
-  for (const tensor::Entries& part : entries) {
+  for (const tensor::PackedEntries& part : entries) {
     tally.arrived += part.size();
-    tally.newest_time = std::max(tally.newest_time, std::ranges::max(part.keys.back()));
+    tally.newest_time = std::max(tally.newest_time, part.times().bounds().second);
   }
   tensor::Cells changes = apply_entries(attempt_, entries, step.through, share_);
   for (JobKind* kind : kinds_) kind->note_entries(entries);

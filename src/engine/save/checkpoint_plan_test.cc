@@ -155,9 +155,9 @@ class Disks {
     adopt_cells(locate_cells(state.catalog.checkpoints, {share.window(), ranges()}), read, store);
     for (const Stretch& stretch : stretches_to_replay(state.catalog, share.through)) {
       for (ledger::StripeNumber stripe = stretch.after; stripe < stretch.through; ++stripe) {
-        tensor::Entries entries = log_[stripe];
+        tensor::PackedEntries entries(log_[stripe]);
         stretch.drop_saved(entries, Atom::kFibre);
-        store.apply(entries, share.through);
+        store.apply(std::span(&entries, 1), share.through);
       }
     }
     if (share.window_start) store.drop_before(*share.window_start);

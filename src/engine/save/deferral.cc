@@ -59,7 +59,7 @@ void DeferredCells::give_to(OldPeriods& periods, tensor::CellStore& store) const
   for (size_t i = 0; i < regions_.size(); ++i) periods.join(regions_[i].times, cells_[i], store);
 }
 
-tensor::Cells apply_entries(const Attempt& attempt, std::span<const tensor::Entries> entries,
+tensor::Cells apply_entries(const Attempt& attempt, std::span<const tensor::PackedEntries> entries,
                             ledger::StripeNumber through, Share& share) {
   if (auto named = share.old_periods.note_entries(entries, through); !named.empty()) {
     const Time began = attempt.env().now();

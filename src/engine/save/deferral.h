@@ -29,7 +29,7 @@ class DeferredCells {
 };
 
 // Adds the entries to the share's cells, after any deferred ones of their times.
-tensor::Cells apply_entries(const Attempt& attempt, std::span<const tensor::Entries> entries,
+tensor::Cells apply_entries(const Attempt& attempt, std::span<const tensor::PackedEntries> entries,
                             ledger::StripeNumber through, Share& share);
 
 }  // namespace tidecp::engine

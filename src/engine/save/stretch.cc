@@ -4,8 +4,9 @@
 
 namespace tidecp::engine {
 
-void Stretch::drop_saved(tensor::Entries& entries, Atom atom) const {
+void Stretch::drop_saved(tensor::PackedEntries& packed, Atom atom) const {
   if (saved.empty()) return;
+  const tensor::Entries entries = packed.unpacked();
   tensor::Entries kept(entries.modes());
   std::vector<Key> cell(entries.modes());
   for (size_t i = 0; i < entries.size(); ++i) {
@@ -14,7 +15,7 @@ void Stretch::drop_saved(tensor::Entries& entries, Atom atom) const {
     const auto has_it = [&](const auto& region) { return region.contains(position, cell.back()); };
     if (std::ranges::none_of(saved, has_it)) kept.append(cell, entries.counts[i]);
   }
-  entries = std::move(kept);
+  packed = tensor::PackedEntries(kept);
 }
 
 std::vector<Stretch> stretches_to_replay(const ledger::Catalog& catalog,

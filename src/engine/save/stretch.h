@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/ledger/catalog.h"
-#include "tensor/entries.h"
+#include "tensor/packed_entries.h"
 
 namespace tidecp::engine {
 
@@ -13,7 +13,7 @@ struct Stretch {
   std::vector<ledger::Region> saved;
 
   // Removes the entries that lie in `saved`.
-  void drop_saved(tensor::Entries& entries, Atom atom) const;
+  void drop_saved(tensor::PackedEntries& entries, Atom atom) const;
 };
 
 // Those that bring the catalog's checkpoints up to `through`, in order. None spans `cut`.

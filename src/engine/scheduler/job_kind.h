@@ -2,7 +2,7 @@
 
 #include "engine/scheduler/plan.h"
 #include "engine/scheduler/step.h"
-#include "tensor/entries.h"
+#include "tensor/packed_entries.h"
 
 namespace tidecp::engine {
 
@@ -38,7 +38,7 @@ class JobKind {
   virtual bool after_round(const Step& /*step*/) { return false; }
 
   // A round has stored these entries, which one kind may take, and they made these changes.
-  virtual void note_entries(std::vector<tensor::Entries>& /*entries*/) {}
+  virtual void note_entries(std::vector<tensor::PackedEntries>& /*entries*/) {}
   virtual void note_changes(const tensor::Cells& /*changes*/) {}
 };
 

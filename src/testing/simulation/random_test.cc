@@ -45,6 +45,7 @@ TEST(Random, KeepsEveryPromiseAndReachesTheRareBranches) {
            "checkpoints rolled",
            "an overlay held late rows",
            "an overlay outlived a save",
+           "the open bin was saved as a chain",
            "a sealed bin outlived several saves",
            "a save was cut short",
            "a new membership waited for a checkpoint",

@@ -56,6 +56,8 @@ void mark_state(Cluster& cluster, const ledger::State& state) {
     if (checkpoint.bytes() == 0 || checkpoint.has_model) continue;
     mark_if(checkpoint.overlay.has_value(), "an overlay held late rows");
     mark_if(checkpoint.is_lasting_overlay() && saved.overlays > 1, "an overlay outlived a save");
+    mark_if(checkpoint.is_lasting_overlay() && checkpoint.times.last.high != 0,
+            "the open bin was saved as a chain");
     mark_if(saved.overlays > 3, "a sealed bin outlived several saves");
     mark_if(checkpoint.through > catalog.saved_through && checkpoint.attempt != state.work.attempt,
             "a save was cut short");
