@@ -56,7 +56,9 @@ void Schema::bin_times(std::span<Key> times) const {
 
 bool Schema::are_bins(std::span<const Key> times) const {
   Key last;
-  const auto is_bin = [&](Key time) { return std::exchange(last, time) == time || time == bin_of(time.low); };
+  const auto is_bin = [&](Key time) {
+    return std::exchange(last, time) == time || time == bin_of(time.low);
+  };
   return is_flows() && std::ranges::all_of(times, is_bin);
 }
 

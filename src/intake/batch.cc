@@ -37,7 +37,8 @@ class LabelCounter {
     for (const uint64_t hash : hashes) {
       uint64_t& word = words[hash / 64 & mask];
       const uint64_t bit = uint64_t{1} << hash % 64;
-      if (sample_ != nullptr && sample_->known.samples(hash) && (word & bit) == 0) sample_->hashes.push_back(hash);
+      if (sample_ != nullptr && sample_->known.samples(hash) && (word & bit) == 0)
+        sample_->hashes.push_back(hash);
       word |= bit;
     }
   }
@@ -66,7 +67,8 @@ uint64_t digest_and_count(const tensor::PackedEntries& entries, LabelCounter& la
       entries.keys[mode].all().slice(first, terms.size()).hash(mode, terms.data());
       std::ranges::transform(terms, names, names.begin(), std::plus());
       const bool has_streaks = mode + 1 == entries.modes();
-      labels.add(has_streaks ? std::span(terms.begin(), std::ranges::unique(terms).begin()) : terms);
+      labels.add(has_streaks ? std::span(terms.begin(), std::ranges::unique(terms).begin())
+                             : terms);
     }
     digest += tensor::digest_changes(tensor::slice(names, 0, terms.size()), kZeros.data(),
                                      &entries.counts[first]);
@@ -100,7 +102,8 @@ TimeCounts count_times(const tensor::Entries& entries) {
   TimeCounts times;
   if (entries.empty()) return times;
   const std::span keys(entries.keys.back());
-  tensor::for_each_streak(keys, [&](size_t first, size_t end) { times[keys[first].low] += end - first; });
+  tensor::for_each_streak(keys,
+                          [&](size_t first, size_t end) { times[keys[first].low] += end - first; });
   return times;
 }
 

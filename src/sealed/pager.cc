@@ -119,7 +119,8 @@ void Pager::unpack_band(const tensor::Cells& tile, Sources sources) {
   band_start_ = pieces_before_[sources.first];
   const size_t pieces = first_piece(sources.end);
   band_.clear();
-  band_.reserve(1 + (pieces > band_pieces_ ? pieces : std::min(std::bit_ceil(pieces), band_pieces_)));
+  band_.reserve(1 +
+                (pieces > band_pieces_ ? pieces : std::min(std::bit_ceil(pieces), band_pieces_)));
   band_.resize(pieces + 1);  // The last takes the pieces of all other sources.
   const uint32_t elsewhere = sources.end - sources.first;
   Buffer<uint32_t> next(elsewhere + 1);

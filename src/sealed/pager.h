@@ -48,7 +48,9 @@ class Pager {
     return numbering_.sources[first_source_ + source];
   }
   size_t first_piece(uint32_t source) const { return pieces_before_[source] - band_start_; }
-  size_t cells_in(Sources some) const { return cells_before_[some.end] - cells_before_[some.first]; }
+  size_t cells_in(Sources some) const {
+    return cells_before_[some.end] - cells_before_[some.first];
+  }
 
   // Replaces indexes by places within `some`. All others get the place after the last.
   void find_places(Sources some, std::span<tensor::Index> indexes) const;

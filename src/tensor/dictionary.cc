@@ -57,7 +57,8 @@ void guess_indexes(const Slots& slots, std::span<const uint32_t> hashes, const u
   const Slots::Bucket* const buckets = slots.buckets.data();
   const Index tag_mask = ~Index{0} << slots.index_bits;
   for (size_t i = 0; i < hashes.size(); ++i) found[i] = slots.home(hashes[i]);
-  for (size_t i = 0; i < std::min(kAhead, hashes.size()); ++i) __builtin_prefetch(buckets + found[i]);
+  for (size_t i = 0; i < std::min(kAhead, hashes.size()); ++i)
+    __builtin_prefetch(buckets + found[i]);
   for (size_t i = 0; i < hashes.size(); ++i) {
     __builtin_prefetch(buckets + found[std::min(i + kAhead, hashes.size() - 1)]);
     const Slots::Bucket& bucket = buckets[found[i]];
@@ -157,7 +158,8 @@ void Dictionary::find_group(KeySpan keys, std::span<Index> found) const {
     find_hashed(keys.slice(0, 1), found.first(1));
     std::ranges::fill(found, Index{found[0]});
   } else {
-    for (size_t i = 0; i < lows.size(); ++i) found[i] = by_small_key_[static_cast<uint16_t>(lows[i])];
+    for (size_t i = 0; i < lows.size(); ++i)
+      found[i] = by_small_key_[static_cast<uint16_t>(lows[i])];
   }
   const int free_bits = are_alike ? 0 : kSmallBits;
   uint32_t differences = 0;
@@ -273,7 +275,8 @@ void Dictionary::make_room(size_t labels) {
   std::array<Key, kGroup> keys;
   const std::span sample = slice(keys, 0, std::min<size_t>(labels_.size(), 31));
   for (size_t i = 0; i < sample.size(); ++i) keys[i] = labels_[i * labels_.size() / sample.size()];
-  slots_ = {.index_bits = static_cast<int>(std::bit_width(buckets * kSlots)), .prefix = usual_prefix(sample)};
+  slots_ = {.index_bits = static_cast<int>(std::bit_width(buckets * kSlots)),
+            .prefix = usual_prefix(sample)};
   Slots::Bucket empty{};
   empty.words.fill(kAbsent);
   slots_.buckets.assign(buckets, empty);
@@ -295,7 +298,7 @@ Labels Dictionary::labels() const {
 size_t Dictionary::bytes() const {
   const std::shared_lock lock(mutex_);
   return labels_.bytes() + slots_.buckets.size() * sizeof(Slots::Bucket) +
- by_small_key_.size() * sizeof(Index);
+         by_small_key_.size() * sizeof(Index);
 }
 
 }  // namespace tidecp::tensor

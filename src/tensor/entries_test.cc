@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "tensor/packed_entries.h"
 #include "tensor/test_data.h"
 
@@ -85,7 +87,8 @@ TEST(Entries, ScatterByPosition) {
 Entries mixed_entries(std::mt19937_64& random, size_t size, uint64_t high, uint64_t other_one_in) {
   const auto key = [&] {
     const uint64_t shift = random() % 64;
-    return random() % other_one_in == 0 ? Key{random() >> shift, random()} : Key{high, random() % 500};
+    return random() % other_one_in == 0 ? Key{random() >> shift, random()}
+                                        : Key{high, random() % 500};
   };
   Entries entries(4);
   while (entries.size() < size) entries.append({key(), key(), key(), key()}, 1 + random() % 3);

@@ -33,7 +33,8 @@ constexpr size_t kMostEntriesPerByte = 2;
 // Lists keys, and gives each its place in the list.
 class KeyTable {
  public:
-  KeyTable(Key first, size_t most_keys) : keys_{first}, known_(std::bit_ceil(8 * most_keys + 1), 0) {
+  KeyTable(Key first, size_t most_keys)
+      : keys_{first}, known_(std::bit_ceil(8 * most_keys + 1), 0) {
     keys_.reserve(most_keys + 1);
   }
 

@@ -25,7 +25,8 @@ void chain_hashes(std::span<const Key> keys, uint64_t* __restrict hashes) {
 
 void hash_lows(Key prefix, std::span<const uint32_t> lows, uint64_t seed,
                uint64_t* __restrict hashes) {
-  for (size_t i = 0; i < lows.size(); ++i) hashes[i] = hash({prefix.high, prefix.low | lows[i]}, seed);
+  for (size_t i = 0; i < lows.size(); ++i)
+    hashes[i] = hash({prefix.high, prefix.low | lows[i]}, seed);
 }
 
 void chain_lows(Key prefix, std::span<const uint32_t> lows, uint64_t* __restrict hashes) {

@@ -92,7 +92,8 @@ PackedEntries PackedEntries::join(std::span<const PackedEntries> parts) {
     for (const PackedEntries& part : parts) {
       if (!part.empty()) by_prefix[part.keys[mode].prefix] += part.size();
     }
-    all.keys[mode].prefix = std::ranges::max_element(by_prefix, {}, [](auto it) { return it.second; })->first;
+    all.keys[mode].prefix =
+        std::ranges::max_element(by_prefix, {}, [](auto it) { return it.second; })->first;
     all.keys[mode].lows.reserve(all.size());
     for (const PackedEntries& part : parts) {
       if (!part.empty()) all.keys[mode].append(part.keys[mode]);

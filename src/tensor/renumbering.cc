@@ -131,7 +131,8 @@ void Renumbering::list_marks() {
     Index* next = &named_[earlier_[word]];
     uint64_t bits = marks_[word];
     do {
-      for (int i = 0; i < kAtOnce; ++i, bits &= bits - 1) *next++ = word * 64 + std::countr_zero(bits);
+      for (int i = 0; i < kAtOnce; ++i, bits &= bits - 1)
+        *next++ = word * 64 + std::countr_zero(bits);
     } while (bits != 0);
   }
   named_.resize(count);

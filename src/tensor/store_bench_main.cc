@@ -65,8 +65,8 @@ struct Totals {
         "{:.1f}, write files {:.1f}, swap them in {:.1f}\n",
         nonzeros / 1e6, store.bytes() / nonzeros, most_bytes / nonzeros, cells.pieces() / nonzeros,
         1.0 * cells.unsealed_runs().size() / store.tiles().size(), 1e9 * apply / entries,
-        1e9 * compact / entries, rewritten / entries, longest_compact * 1e3,
-        1e9 * expire / entries, 1e9 * write / entries, 1e9 * swap / entries);
+        1e9 * compact / entries, rewritten / entries, longest_compact * 1e3, 1e9 * expire / entries,
+        1e9 * write / entries, 1e9 * swap / entries);
     std::fflush(stdout);
   }
 };
@@ -147,7 +147,9 @@ void time_intake(const generator::Stream& stream) {
     timed(seconds["digest"], [&] { return sent.digest(); });
     const Bytes logged = timed(seconds["encode"], [&] { return wire::encode(sent); });
     const auto read = timed(seconds["decode"], [&] { return wire::decode<PackedEntries>(logged); });
-    const auto parts = timed(seconds["scatter"], [&] { return read.scatter(9, Atom::kFibre, [](Position at) { return at % 9; }); });
+    const auto parts = timed(seconds["scatter"], [&] {
+      return read.scatter(9, Atom::kFibre, [](Position at) { return at % 9; });
+    });
     timed(seconds["encode parts"], [&] { return wire::encode(parts); });
   }
   fmt::print("before the store, ns an entry:");

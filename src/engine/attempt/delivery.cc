@@ -72,7 +72,8 @@ std::vector<PackedEntries> decode_all(std::span<const Bytes> incoming) {
   std::vector<BytesView> parts;
   for (const Bytes& bytes : incoming) unpack_parts(bytes, parts);
   std::vector<PackedEntries> entries(parts.size());
-  parallel_for(parts.size(), [&](size_t i, int) { entries[i] = wire::decode<PackedEntries>(parts[i]); });
+  parallel_for(parts.size(),
+               [&](size_t i, int) { entries[i] = wire::decode<PackedEntries>(parts[i]); });
   return entries;
 }
 
@@ -182,9 +183,10 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
   return {std::move(mine), std::move(sent)};
 }
 
-std::vector<PackedEntries> deliver_round(const Attempt& attempt, Team& team, const RoundStripes& stripes,
-                                   const Shared<partition::Placement>& placement,
-                                   std::optional<Key> window_start, bool is_logged) {
+std::vector<PackedEntries> deliver_round(const Attempt& attempt, Team& team,
+                                         const RoundStripes& stripes,
+                                         const Shared<partition::Placement>& placement,
+                                         std::optional<Key> window_start, bool is_logged) {
   const auto& [own, readers] = stripes;
   if (team.size() == 1) return deliver(team, own, window_start, attempt.atom, {}).entries;
   DeliveryLog::Round round{.window_start = window_start, .placement = placement};

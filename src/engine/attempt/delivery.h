@@ -59,9 +59,9 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
 // Collective. Delivers a round's stripes to the owners in `placement`. If the round `is_logged`,
 // the DeliveryLog gets what this member sent.
 std::vector<tensor::PackedEntries> deliver_round(const Attempt& attempt, Team& team,
-                                           const RoundStripes& stripes,
-                                           const Shared<partition::Placement>& placement,
-                                           std::optional<Key> window_start, bool is_logged);
+                                                 const RoundStripes& stripes,
+                                                 const Shared<partition::Placement>& placement,
+                                                 std::optional<Key> window_start, bool is_logged);
 
 // Frees the writer's copies of stripes that were delivered. In a load their version is minutes
 // away.

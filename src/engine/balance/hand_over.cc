@@ -64,7 +64,8 @@ void HandOver::catch_up(Team& team, std::span<const Range> ranges, Share& planne
       round.push_back(reader.get<PackedEntries>());
     }
   }
-  for (const std::vector<PackedEntries>& round : arrived) planned.store.apply(round, planned.through);
+  for (const std::vector<PackedEntries>& round : arrived)
+    planned.store.apply(round, planned.through);
 }
 
 }  // namespace tidecp::engine

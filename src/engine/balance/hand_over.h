@@ -15,7 +15,9 @@ class HandOver {
  public:
   explicit HandOver(const Share& snapshot) : before_(snapshot.placement) {}
 
-  void note_round(std::vector<tensor::PackedEntries> entries) { missed_.push_back(std::move(entries)); }
+  void note_round(std::vector<tensor::PackedEntries> entries) {
+    missed_.push_back(std::move(entries));
+  }
   void note_spread(const partition::Edits& edits);
   void note_dropped_cells() { is_void_ = true; }
 

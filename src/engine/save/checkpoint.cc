@@ -66,7 +66,8 @@ SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveS
   const Options& options = attempt.site.options;
   return plan_save({catalog, periods, wire::decode<Inventory>(inventory), *share.placement,
                     options.least_checkpoint_bytes * team.size(), scope.with_model,
-                    scope.with_files ? &options.files : nullptr, team.size(), retained_bins, may_chain});
+                    scope.with_files ? &options.files : nullptr, team.size(), retained_bins,
+                    may_chain});
 }
 
 // Collective. Gives each member the root's checkpoint, but only the root keeps the tiles of others,

@@ -95,7 +95,7 @@ struct Reviewed {
   Period period;
   uint64_t changed = 0;
   uint64_t nonzeros = 0;
-  bool is_taken = false;  // Sealing has counted its cells.
+  bool is_taken = false;               // Sealing has counted its cells.
   std::optional<size_t> lasting_kept;  // If it is to get a lasting overlay, how many it follows.
 };
 
@@ -124,7 +124,7 @@ void review_overlays(const SaveRequest& request, Reviewed& reviewed) {
   if (period.is_sealed) {
     if (is_weak || spared > lasting_bytes) reviewed.lasting_kept = 0;
   } else if (request.may_chain && !request.inventory.nonzeros.contains(tensor::Times().last) &&
- (is_weak || spared > 0)) {
+             (is_weak || spared > 0)) {
     reviewed.lasting_kept = count_kept(period, new_bytes);
     const double chained = lasting_bytes + new_bytes;
     period.rewrite |= chained >= policy.chain_ratio * period.bytes ||
@@ -282,7 +282,8 @@ void add_lasting_overlays(const ledger::State& state, std::span<Period> periods)
     for (Period& period : periods) {
       const auto meets = [&](const ledger::Region& it) { return it.times.meets(period.times); };
       if (std::ranges::none_of(saved.current, meets)) continue;
-      period.lasting.push_back({saved.checkpoint.through, saved.checkpoint.bytes(), is_weak(state, saved)});
+      period.lasting.push_back(
+          {saved.checkpoint.through, saved.checkpoint.bytes(), is_weak(state, saved)});
       period.overlays = saved.overlays;
     }
   }

@@ -4,8 +4,8 @@
 // ones. A period is saved whole only if it has changed much, or if its checkpoints are weak. What
 // has changed in all the others goes into one *overlay*. A large period that has gone quiet is
 // *sealed*: it is saved as files, which the workers then use in place of its cells in memory.
-// A period with many changes gets a *lasting* overlay, so that not every save repeats them. Those of
-// the open bin form a chain, and so it is not written again until it is sealed.
+// A period with many changes gets a *lasting* overlay, so that not every save repeats them. Those
+// of the open bin form a chain, and so it is not written again until it is sealed.
 
 #include <map>
 

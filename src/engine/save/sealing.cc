@@ -30,7 +30,8 @@ bool has_cells(const tensor::CellStore& store, tensor::Times times) {
   return bins.lower_bound(times.first) != bins.upper_bound(times.last);
 }
 
-// Throws unless the file has the count and the digest of each tile's cells. No page spans two tiles.
+// Throws unless the file has the count and the digest of each tile's cells. No page spans two
+// tiles.
 void expect_cells_of(const tensor::CellStore& store, tensor::Times times,
                      const sealed::Reader& file) {
   const std::vector<tensor::Labels> labels = store.labels();
