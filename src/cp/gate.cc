@@ -55,7 +55,7 @@ double drift(const Accounts& accounts) { return accounts.now.drift - accounts.sw
 double allowance(double fit, double energy) {
   // A refit may be better by `lead`, which takes misfit^2 - (misfit - lead)^2 of the energy: about
   // 0.04 fit (1 - fit). Above a fit of 0.98 no refit can lead by that much.
-  const double lead = std::max(fit, 0.0) * (1 / 0.98 - 1);
+  const double lead = std::max(fit, 0.0) * (1 / kPromisedRatio - 1);
   return kMargin * lead * std::max(2 * (1 - fit) - lead, lead) * energy;
 }
 

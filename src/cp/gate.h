@@ -7,6 +7,8 @@
 
 namespace tidecp::cp {
 
+inline constexpr double kPromisedRatio = 0.98;
+
 enum class Need : uint8_t {
   kNothing,
   kRefreshSoon,

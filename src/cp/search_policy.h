@@ -1,6 +1,6 @@
 #pragma once
 
-// The thresholds by which audits and full refreshes are timed and bounded. Unless a comment says
+// The thresholds by which checks and full refreshes are timed and bounded. Unless a comment says
 // otherwise, growth is a share of the tensor's energy, and a gain or a debt is a share of the
 // gate's allowance.
 
@@ -71,7 +71,9 @@ struct CorePolicy {
   double work = 1.2e6;
   double most_finer = 3;
   double label_work = 8;  // At rank 32.
+  double usual_fineness = 5000;
   double labels_for_fineness = 6;
+  double labels_of_a_search = 30'000;  // At least, in each mode that has them.
   // The memory that a search takes for each unit of that size, and the size if it has none.
   double bytes = 150;
   double least_work = 20'000;
@@ -92,7 +94,7 @@ struct CorePolicy {
   int most_follow_ups = 3;
 };
 
-struct AuditPolicy {
+struct CheckPolicy {
   // The growth after which all cells are looked at again. It rises with the square of the number of
   // time bins, as the open one weighs less.
   double least_growth = 0.02;
@@ -106,6 +108,7 @@ struct AuditPolicy {
   // would gain `worth_sweeping` at the pace of the last ones.
   double most_unswept = 0.17;
   double worth_sweeping = 0.25;
+  double most_unswept_for_looks = 0.5;  // Beyond this only a full refresh will do.
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
 
   // Bins with up to this share of the energy expire with no sweep, unless a component has more than
@@ -128,30 +131,27 @@ struct AuditPolicy {
   // Both are this much higher while sweeps gain little, since such a debt is mostly caution.
   double more_if_calm = 0.15;
 
-  // An audit takes an inventory if its finds could gain this much by sharing components.
+  // A check takes an inventory if its finds could gain this much by sharing components.
   double worth_an_inventory = 0.4;
 
-  // A miniature's finds are off by a few of its sources, which is about this share of the energy.
+  // A core's finds are off by a few of its sources, which is about this share of the energy.
   // So a smaller lead over the weakest component is only owed, and calls for no sweep by itself.
   double least_lead = 5e-4;
 
-  // A search is made again if its result calls for a miniature this many times as fine.
-  double much_finer = 1.4;
+  // A look calls for a full refresh if it leaves the fit more uncertain than this.
+  double nearly_sure = 0.001;
 
-  // A measurement is good enough if it leaves the fit no more uncertain than this.
-  double nearly_sure = 0.0007;
-
-  // Recent changes are few, so this many cells on each member are enough to draw seeds from.
-  double probe_sample = 50'000;
-  double open_sample = 24'000;  // The same in a miniature of the open time bins.
+  // A look's core has at least so many labels in each mode. That of a probe is smaller by its
+  // cells' share of the tensor, down to the second figure, and seeds are drawn among so many of
+  // them.
+  double labels = 5000;
+  double least_probed = 0.1;
+  double probe_sample = 24'000;
 
   // The open time bins have all but this share of the changes. Probes scout them whole if they have
   // no more than the second share of the cells.
   double most_late = 0.05;
   double most_open = 0.35;
-
-  // The changes to other bins are only booked, until that is this much of a debt.
-  double most_unprobed = 0.25;
 
   // A probe takes the place of a look up to this fit, above which a small error in the residual
   // shows. No component's share may have changed by more than the factor, and no pattern in the
@@ -173,12 +173,9 @@ struct SearchPolicy {
     return energy > allowance && energy > least_decisive_cells * mean_energy;
   }
 
-  // A tensor gets a miniature from this size on, if that leaves at most this share of the work of
-  // scouting.
-  double least_miniature_pieces = 2e6;
-  double most_kept = 0.4;
+  double large_cells = 2e6;  // From this size on, a calm tensor is spared some sweeps.
 
-  AuditPolicy audit;
+  CheckPolicy check;
   EffortPolicy effort;
   CorePolicy core;
 };

@@ -1,8 +1,8 @@
 // Many small scans or groups among stray flows, which together matter to the fit.
 
 #include "cp/fixtures_test.h"
-#include "cp/search/look.h"
-#include "cp/search/probe.h"
+#include "cp/search/debt.h"
+#include "cp/search/inspection.h"
 
 namespace tidecp::cp {
 namespace {
@@ -50,7 +50,7 @@ void expect_promise(const Scene& scene) {
   EXPECT_GE(replay.exact_fit(), kPromisedRatio * fit(scene.strays, replay.summary().energy));
 }
 
-TEST(LightPatterns, GetComponentsIfNoFineMiniatureWouldBeSmall) {
+TEST(LightPatterns, GetComponentsIfMostLabelsAreHeavy) {
   expect_promise(
       {.strays = 2'000'000, .hosts = 10'000, .service_cells = 20'000, .scans = 14, .ports = 60});
 }
@@ -63,14 +63,13 @@ TEST(LightPatterns, AreMostlySeenByALook) {
   replay.round(scans_of(scene));
   const Replay::Member& member = replay.members()[0];
   SoloTeam team;
-  const auto placement = partition::Placement::even(team.members(), 1);
-  const Context context{team, placement, {.rank = 16}};
-  const auto miniature = Miniature::of(context, member.store.cells(), 1, Miniature::Of::kAllCells,
-                                       fineness_for(replay.summary()));
-  if (!miniature) FAIL() << "there is no miniature";
-  Watch watch;
-  look_for_rivals(context, *miniature, member.model, 1, watch);
-  EXPECT_GE(std::ranges::count_if(watch.rivals, [](double rival) { return rival > 40; }), 10);
+  const Settings settings{.rank = 16};
+  const Summary& summary = replay.summary();
+  const double fineness =
+      fineness_for(unflattened(summary.grams, 16), fit(summary), summary.energy);
+  CoreTensor core(team, 4, member.store.cells(), core_size(settings, fineness, 0), 1);
+  const Look look = look_at(settings, core, member.model, {}, 1);
+  EXPECT_GE(std::ranges::count_if(look.rivals.energies, [](double it) { return it > 40; }), 10);
 }
 
 TEST(LightPatterns, GetComponentsIfThereIsNoRoomForARandomContest) {
@@ -106,12 +105,14 @@ TEST(LightPatterns, AreOwedForEveryWeakComponentIfOneIsSeen) {
   const Replay replay = before_scans(
       {.strays = 20'000, .hosts = 20'000, .service_cells = 20'000, .scans = 30, .ports = 0});
   const Summary& summary = replay.summary();
-  Watch watch{.base = {summary}, .rivals = {100, 1, 1}};
-  EXPECT_GE(owed(summary, watch, {}), 30 * 90);
-
-  watch.rivals = {1};
-  watch.base.summary.accounts.now.changed -= 10'000;
-  EXPECT_GE(owed(summary, watch, {.energies = {100, 1, 1}}), 30 * 90);
+  Watch watch{.figures = {.looked = summary.accounts.now, .rivals = {100, 1, 1}}};
+  const Settings settings{.rank = 32};
+  const Debt debt(settings, summary, watch, tensor::Values::kBinary);
+  EXPECT_GE(debt.of_rivals(), 30 * 90);
+  watch.figures.rivals = {1};
+  watch.figures.looked.changed -= 10'000;
+  watch.figures.probes = {.suspects = {.energies = {100, 1, 1}}};
+  EXPECT_GE(debt.of_rivals(), 30 * 90);
 }
 
 // Each fleet has a rank-1 block of 432 cells, of which 40% come late. Until then a scan is

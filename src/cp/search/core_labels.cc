@@ -4,19 +4,28 @@
 #include <numeric>
 
 #include "base/parallel.h"
+#include "cp/gate.h"
+#include "cp/search/prune.h"
+#include "cp/search_policy.h"
 #include "cp/solve/copies.h"
+#include "cp/solve/packed_rows.h"
 #include "tensor/stretch.h"
 
 namespace tidecp::cp {
 namespace {
 
-// The team's cells from which the size of a core is foreseen.
+// What the patterns that a core may miss could gain, as a share of the gate's allowance.
+constexpr double kMostMissed = 0.5;
+constexpr double kMostFineness = 64'000;  // That bounds the memory for a model of mere noise.
+
+// The team's cells from which the size of a large core is foreseen.
 constexpr double kForeseenFrom = 20'000;
 
 // A core of a huge tensor is too few of those cells, so it is thinned again while it is this many
 // times too large.
 constexpr double kTooLarge = 1.3;
 constexpr int kMostThinnings = 4;
+constexpr double kSurelyForeseen = 100;  // That cannot happen unless it is so many times smaller.
 
 // The first labels of a race, and the time of the next.
 struct Race {
@@ -31,40 +40,14 @@ struct Race {
   }
 };
 
-// For each mode but time and each label, the sum of its pieces' squares over `unit`.
-std::vector<tensor::Buffer<float>> slices_of(const tensor::Cells& cells, double unit) {
-  std::vector<std::vector<tensor::Buffer<float>>> by_slot(thread_count());
-  const auto start = [&](auto& sums) {
-    for (int mode = std::ssize(sums); mode + 1 < cells.modes(); ++mode)
-      sums.emplace_back(cells.labels(mode).size(), 0.0F);
-  };
-  const auto scale = static_cast<float>(1 / std::sqrt(unit));
-  cells.visit([&](const tensor::Block& block, int slot) {
-    start(by_slot[slot]);
-    std::array<float, tensor::kBlockCells> squares;
-    for (size_t i = 0; i < block.size; ++i) squares[i] = std::pow(scale * block.value[i], 2.0F);
-    for (size_t mode = 0; mode < by_slot[slot].size(); ++mode) {
-      float* sums = by_slot[slot][mode].data();
-      for (size_t i = 0; i < block.size; ++i) sums[block.index[mode][i]] += squares[i];
-    }
-  });
-  start(by_slot[0]);
-  parallel_for(by_slot[0].size(), [&](size_t mode, int /*slot*/) {
-    for (const auto& sums : std::span(by_slot).subspan(1)) {
-      if (!sums.empty())
-        std::ranges::transform(by_slot[0][mode], sums[mode], by_slot[0][mode].begin(), std::plus());
-    }
-  });
-  return std::move(by_slot[0]);
-}
-
 Race run_race(const tensor::Labels& keys, std::span<const float> slices, double unit, size_t count,
               uint64_t seed) {
   Race race;
   for (size_t i = 0; i < slices.size(); ++i) {
     const double energy = unit * slices[i];
+    if (!(energy > 0)) continue;
     const double uniform = ((hash(keys[i], seed) >> 11) + 0.5) * 0x1p-53;
-    if (!(energy > 0) || uniform >= race.horizon * energy) continue;
+    if (uniform >= race.horizon * energy) continue;
     race.first.emplace_back(-std::log1p(-uniform) / energy, keys[i]);
     if (race.first.size() == 2 * count) race.keep(count);
   }
@@ -89,32 +72,52 @@ Race merged(std::span<const std::vector<Race>> by_member, size_t mode, size_t co
 
 }  // namespace
 
-CoreLabels CoreLabels::draw(Team& team, const tensor::Cells& cells, CoreSize size, uint64_t seed,
-                            tensor::Cells& kept) {
-  const double unit = cells.energy() > 0 ? cells.energy() / cells.pieces() : 1;
-  const auto slices = slices_of(cells, unit);
+double fineness_for(const PerMode& grams, double fit, double energy) {
+  if (!(fit < kPromisedRatio && energy > 0 && hadamard(grams).trace() > 0)) return 1;
+  const double bar = level_for(losses(grams), kMostMissed * allowance(fit, energy));
+  return bar > 0 ? std::min(energy / bar, kMostFineness) : kMostFineness;
+}
+
+CoreSize core_size(const Settings& settings, double fineness, double least_labels) {
+  const CorePolicy& policy = settings.search->core;
+  const double finer = std::clamp(fineness / policy.usual_fineness, 1.0, policy.most_finer);
+  const double fitting = std::max(settings.search_bytes / policy.bytes, policy.least_work);
+  return {std::min(finer * policy.work, fitting), policy.work_of_a_label(settings.rank),
+          static_cast<size_t>(std::max(policy.labels_for_fineness * fineness, least_labels))};
+}
+
+CoreLabels CoreLabels::draw(Team& team, const tensor::Cells& all, const Slices& slices,
+                            CoreSize size, uint64_t seed, tensor::Cells& kept) {
+  const Key first_bin = slices.first_bin();
+  const tensor::Cells cells = parts_from(first_bin, all);
+  const double unit = slices.unit();
+  const size_t modes = cells.modes() - 1;
   const size_t own_count = std::min(size.mode_labels, 2 * size.mode_labels / team.size() + 1);
-  std::vector<Race> races(slices.size());
+  std::vector<Race> races(modes);
   parallel_for(races.size(), [&](size_t mode, int /*slot*/) {
-    races[mode] = run_race(cells.labels(mode), slices[mode], unit, own_count,
+    races[mode] = run_race(cells.labels(mode), slices.of(mode), unit, own_count,
                            mix(mix(seed) + team.seat()) + mode);
   });
   const auto by_member = team.gather(races);
   for (size_t mode = 0; mode < races.size(); ++mode)
     races[mode] = merged(by_member, mode, size.mode_labels);
   races = team.agree(races);
-  if (races.size() != slices.size()) throw Error(Code::kCorrupt, "a race has the wrong modes");
+  if (races.size() != modes) throw Error(Code::kCorrupt, "a race has the wrong modes");
 
   CoreLabels drawn;
   drawn.modes_.resize(races.size());
+  std::vector<Indexes> candidates(races.size());
   parallel_for(races.size(), [&](size_t mode, int /*slot*/) {
     auto& [labels, horizon] = drawn.modes_[mode];
     horizon = races[mode].horizon;
     labels.reserve(races[mode].first.size());
     for (const auto& [time, key] : races[mode].first) labels.emplace(key, Label{time});
-    for (size_t i = 0; i < slices[mode].size(); ++i) {
-      const auto found = slices[mode][i] > 0 ? labels.find(cells.labels(mode)[i]) : labels.end();
-      if (found != labels.end()) found->second.energy = unit * slices[mode][i];
+    const std::span<const float> own = slices.of(mode);
+    for (size_t i = 0; i < own.size(); ++i) {
+      const auto found = own[i] > 0 ? labels.find(cells.labels(mode)[i]) : labels.end();
+      if (found == labels.end()) continue;
+      found->second.energy = unit * own[i];
+      candidates[mode].push_back(i);
     }
   });
   std::vector<double*> places;
@@ -123,28 +126,39 @@ CoreLabels CoreLabels::draw(Team& team, const tensor::Cells& cells, CoreSize siz
     for (const auto& [time, key] : races[mode].first)
       sums.push_back(*places.emplace_back(&drawn.modes_[mode].labels[key].energy));
   }
+  sums.push_back(cells.pieces());
   team.sum(sums);
-  for (size_t i = 0; i < sums.size(); ++i) *places[i] = sums[i];
+  for (size_t i = 0; i < places.size(); ++i) *places[i] = sums[i];
 
-  kept = cells;
-  for (int done = 0; done < kMostThinnings; ++done) {
-    drawn.thin(team, kept, size);
-    kept = drawn.kept(kept);
-    double pieces = kept.pieces();
+  double pieces = sums.back();
+  if (!drawn.fits(pieces, size)) drawn.thin(team, cells, first_bin, pieces, size);
+  kept = drawn.kept(cells, first_bin, candidates);
+  for (int done = 1; done < kMostThinnings && pieces > kSurelyForeseen * size.work; ++done) {
+    pieces = kept.pieces();
     team.sum({&pieces, 1});
     if (pieces <= kTooLarge * size.work) break;
+    drawn.thin(team, kept, first_bin, pieces, size);
+    kept = drawn.kept(kept, first_bin, kept.named());
   }
   return drawn;
 }
 
-// Lowers the rate until the labels and those of the `cells` among them have about this size.
-void CoreLabels::thin(Team& team, const tensor::Cells& cells, CoreSize size) {
-  double pieces = cells.pieces();
-  team.sum({&pieces, 1});
-  const auto step = static_cast<size_t>(pieces / kForeseenFrom) | 1;
+bool CoreLabels::fits(double pieces, CoreSize size) const {
+  size_t labels = 0;
+  for (const Mode& mode : modes_) labels += mode.labels.size();
+  return size.work_of(pieces, labels) <= size.work;
+}
+
+// Lowers the rate until the labels and those of the team's `pieces` among them have this size.
+void CoreLabels::thin(Team& team, const tensor::Cells& cells, Key first_bin, double pieces,
+                      CoreSize size) {
+  const auto step =
+      static_cast<size_t>(pieces / std::clamp(size.work / 50, kForeseenFrom / 10, kForeseenFrom)) |
+      1;
   std::vector<double> sampled;
   tensor::for_each_sampled(cells, step, [&](const tensor::Run& run, size_t i) {
     const tensor::Tuple cell = run.at(i).cell;
+    if (cells.labels().back()[cell[modes_.size()]] < first_bin) return;
     double rate = 0;
     for (size_t mode = 0; mode < modes_.size(); ++mode) {
       const auto found = modes_[mode].labels.find(cells.labels(mode)[cell[mode]]);
@@ -172,6 +186,13 @@ void CoreLabels::thin(Team& team, const tensor::Cells& cells, CoreSize size) {
     absl::erase_if(mode.labels, [&](const auto& it) { return !(it.second.least_rate() < rate_); });
 }
 
+std::vector<Key> CoreLabels::keys(size_t mode) const {
+  std::vector<Key> keys;
+  for (const auto& [key, label] : modes_[mode].labels) keys.push_back(key);
+  std::ranges::sort(keys);
+  return keys;
+}
+
 double CoreLabels::energy(size_t mode, Key key) const {
   const auto found = modes_[mode].labels.find(key);
   return found == modes_[mode].labels.end() ? 0 : found->second.energy;
@@ -189,13 +210,18 @@ double CoreLabels::grain() const {
   return 1 / least;
 }
 
-tensor::Cells CoreLabels::kept(const tensor::Cells& cells) const {
+tensor::Cells CoreLabels::kept(const tensor::Cells& cells, Key first_bin,
+                               std::span<const Indexes> candidates) const {
   Core chosen;
   for (size_t mode = 0; mode < modes_.size(); ++mode) {
     const tensor::Labels& keys = cells.labels(mode);
-    const auto is_kept = [&](size_t i) { return modes_[mode].labels.contains(keys[i]); };
-    chosen.set(mode, tensor::LabelSet::where(keys.size(), is_kept));
+    tensor::LabelSet labels(keys.size());
+    for (const tensor::Index i : candidates[mode]) {
+      if (modes_[mode].labels.contains(keys[i])) labels.insert(i);
+    }
+    chosen.set(mode, std::move(labels));
   }
+  if (first_bin != Key()) chosen.set(modes_.size(), bins_from(first_bin, cells));
   return cells.among(chosen.subsets());
 }
 

@@ -9,8 +9,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "cp/algebra.h"
 #include "cp/model.h"
-#include "tensor/cells.h"
+#include "cp/slices.h"
 
 namespace tidecp::cp {
 
@@ -23,12 +24,21 @@ struct CoreSize {
   double work_of(double cells, double labels) const { return cells + label_work * labels; }
 };
 
-// It is the same on every member. Every time bin is kept.
+// The tensor's energy over that of the lightest patterns which matter to this model: those that
+// could take the places of so many components that together they would show in its fit.
+double fineness_for(const PerMode& grams, double fit, double energy);
+
+// The size that shows those patterns, with at least `least_labels` in a mode, if the memory allows.
+CoreSize core_size(const Settings& settings, double fineness, double least_labels);
+
+// It is the same on every member. Every time bin of the slices is kept.
 class CoreLabels {
  public:
-  // Also sets `kept` to this member's cells among them. It reads all cells twice. Collective.
-  static CoreLabels draw(Team& team, const tensor::Cells& cells, CoreSize size, uint64_t seed,
-                         tensor::Cells& kept);
+  // Also sets `kept` to this member's cells among them. It reads those bins once. Collective.
+  static CoreLabels draw(Team& team, const tensor::Cells& all, const Slices& slices, CoreSize size,
+                         uint64_t seed, tensor::Cells& kept);
+
+  std::vector<Key> keys(size_t mode) const;  // Ascending. The mode is not time.
 
   // How many labels this one stands for, or 0 if it is left out.
   double weight(size_t mode, Key key) const;
@@ -36,8 +46,6 @@ class CoreLabels {
 
   // The energy that a light label stands for. A weaker pattern may be missed, or be mere luck.
   double grain() const;
-
-  tensor::Cells kept(const tensor::Cells& cells) const;
 
  private:
   struct Label {
@@ -47,13 +55,15 @@ class CoreLabels {
     // The least rate at which it is kept.
     double least_rate() const { return -std::expm1(-time * energy) / energy; }
   };
-
   struct Mode {
     absl::flat_hash_map<Key, Label> labels;
     double horizon = HUGE_VAL;  // No label that came later is known.
   };
 
-  void thin(Team& team, const tensor::Cells& cells, CoreSize size);
+  bool fits(double pieces, CoreSize size) const;
+  void thin(Team& team, const tensor::Cells& cells, Key first_bin, double pieces, CoreSize size);
+  tensor::Cells kept(const tensor::Cells& cells, Key first_bin,
+                     std::span<const std::vector<tensor::Index>> candidates) const;
 
   std::vector<Mode> modes_;
   double rate_ = HUGE_VAL;  // A label's chance is at most this times its energy.

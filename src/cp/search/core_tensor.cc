@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/parallel.h"
+#include "cp/search/gather.h"
 #include "cp/solve/row_ops.h"
 #include "tensor/run_builder.h"
 
@@ -11,103 +11,123 @@ namespace {
 
 using tensor::Matrix;
 
+constexpr int kRakingSteps = 3;
 constexpr int kCalibrationSteps = 12;
 constexpr float kMostAdjustment = 4;  // Of a label's weight.
-
-// Components that share a column, as services share a port, leave a regression on them singular.
-constexpr double kLiftRidge = 1e-3;
-
-// Each member's value, straight to the root. The others get an empty list.
-template <class T>
-std::vector<T> sent_to_root(Team& team, const T& mine) {
-  if (team.size() == 1) return {mine};
-  std::vector<Bytes> outgoing(team.size());
-  outgoing[0] = wire::encode(mine);
-  std::vector<T> all;
-  for (const Bytes& part : team.exchange(std::move(outgoing))) {
-    if (team.is_root()) all.push_back(wire::decode_message<T>(part));
-  }
-  return all;
-}
-
-// The root's value for this member.
-template <class T>
-T sent_from_root(Team& team, std::vector<T> by_member) {
-  if (team.size() == 1) return std::move(by_member[0]);
-  std::vector<Bytes> outgoing(team.size());
-  for (size_t seat = 0; seat < by_member.size(); ++seat)
-    outgoing[seat] = wire::encode(by_member[seat]);
-  return wire::decode_message<T>(team.scatter(std::move(outgoing), std::array{size_t{0}})[0]);
-}
-
-Matrix picked(const Matrix& rows, const tensor::Subset* subset, const Indexes& labels) {
-  Matrix some(labels.size(), rows.cols());
-  for_each_row(labels.size(), [&](size_t i) {
-    std::ranges::copy(rows.row(subset != nullptr ? (*subset)[labels[i]] : labels[i]),
-                      some.row(i).begin());
-  });
-  return some;
-}
-
-void add_rows(const Matrix& some, const Indexes& labels, const tensor::Subset* subset,
-              Matrix& rows) {
-  if (some.rows() != labels.size() || some.cols() != rows.cols())
-    throw Error(Code::kCorrupt, "a peer's rows have the wrong shape");
-  for_each_row(labels.size(), [&](size_t i) {
-    const std::span<float> row = rows.row(subset != nullptr ? (*subset)[labels[i]] : labels[i]);
-    std::ranges::transform(row, some.row(i), row.begin(), std::plus());
-  });
-}
-
-void scale_by_roots(Matrix& rows, std::span<const float> weights) {
-  for_each_row(rows.rows(), [&](size_t i) {
-    const float root = std::sqrt(weights[i]);
-    for (float& entry : rows.row(i)) entry *= root;
-  });
-}
+constexpr float kLeastLight = 1.5;    // The weight from which a label counts as light.
 
 }  // namespace
 
-CoreTensor::CoreTensor(const Als& whole, CoreSize size, uint64_t seed)
-    : whole_(whole),
-      labels_(CoreLabels::draw(whole.layout().team(), whole.layout().cells(), size, seed, cells_)) {
-  const Layout& layout = whole.layout();
-  std::vector<std::vector<Key>> own_keys(layout.modes());
-  for (int mode = 0; mode < layout.modes(); ++mode) {
-    const std::span<const Key> keys = layout.keys(mode);
-    const auto is_kept = [&](size_t i) { return labels_.weight(mode, keys[i]) > 0; };
-    own_rows_.push_back(tensor::LabelSet::where(keys.size(), is_kept).indexes());
-    for (const tensor::Index row : own_rows_[mode]) own_keys[mode].push_back(keys[row]);
-  }
-  const auto keys = sent_to_root(layout.team(), own_keys);
-  auto parts = sent_to_root(layout.team(), std::exchange(cells_, {}));
-  if (!layout.team().is_root()) return;
+CoreTensor::CoreTensor(Team& team, int modes, const tensor::Cells& cells, CoreSize size,
+                       uint64_t seed, const Slices* slices)
+    : team_(team) {
+  // A member with no cells may not know how many modes they have.
+  const tensor::Cells none(modes, cells.values());
+  const tensor::Cells& own = cells.modes() == modes ? cells : none;
+  labels_ = slices != nullptr ? CoreLabels::draw(team_, own, *slices, size, seed, cells_)
+                              : CoreLabels::draw(team_, own, {own, Key()}, size, seed, cells_);
+  const auto parts = sent_to_root(team_, std::pair(cells_.labels().back().to_vector(), cells_));
+  cells_ = none;
+  if (!team_.is_root()) return;
 
-  std::erase_if(parts, [](const tensor::Cells& part) { return part.empty(); });
-  for (const tensor::Cells& part : parts) {
-    if (part.modes() != layout.modes() || part.values() != parts[0].values())
+  std::vector<tensor::Cells> filled;
+  for (const auto& [bins, part] : parts) {
+    if (part.empty()) continue;
+    if (filled.push_back(part); part.modes() != modes || part.values() != filled[0].values())
       throw Error(Code::kCorrupt, "a peer's cells are of another kind");
   }
-  cells_ = parts.empty() ? tensor::Cells(layout.modes(), whole.values())
-                         : tensor::Cells::concat(parts).merged();
+  if (!filled.empty()) cells_ = tensor::Cells::concat(filled);
+
   // A kept label needs its row even if none of its cells is kept: a model may expect one.
   std::vector<tensor::Labels> labels;
-  places_.resize(keys.size());
-  for (int mode = 0; mode < layout.modes(); ++mode) {
-    tensor::Dictionary dictionary;
+  for (int mode = 0; mode < modes; ++mode) {
+    tensor::Dictionary& dictionary = dictionaries_[mode];
     dictionary.add(cells_.labels(mode).to_vector());
-    for (size_t seat = 0; seat < keys.size(); ++seat)
-      places_[seat].push_back(dictionary.add(keys[seat].at(mode)));
+    if (mode + 1 < modes) dictionary.add(labels_.keys(mode));
+    for (size_t i = 0; mode + 1 == modes && i < parts.size(); ++i) dictionary.add(parts[i].first);
     std::vector<float>& weights = weights_.emplace_back();
     for (const Key key : labels.emplace_back(dictionary.labels()).to_vector())
       weights.push_back(std::max(labels_.weight(mode, key), 1.0));
   }
   cells_ = {cells_.values(), std::move(labels), cells_.runs()};
+  if (grain() > 0 && slices == nullptr) rake();
+  cells_ = cells_.merged();
+}
+
+// The exact energy of each heavy label's slice is known. Each cell with a light label answers to
+// its least heavy one, as a client's does to its server, and light labels' weights move with the
+// errors of those slices. Else a pattern's energy would be as uncertain as the number of its kept
+// labels.
+void CoreTensor::rake() {
+  const int time = cells_.modes() - 1;
+  std::array<uint32_t, kMaxModes> offsets{};
+  std::vector<float> drawn;
+  std::vector<float> wanted;  // In grains. It is infinite for a light label.
+  for (int mode = 0; mode < time; ++mode) {
+    offsets[mode] = drawn.size();
+    for (size_t i = 0; i < weights_[mode].size(); ++i) {
+      const float weight = drawn.emplace_back(weights_[mode][i]);
+      const double slice = labels_.energy(mode, cells_.labels(mode)[i]) / grain();
+      wanted.push_back(weight < kLeastLight ? weight * slice : HUGE_VALF);
+    }
+  }
+
+  std::vector<float> weights = drawn;
+  using Places = std::array<uint32_t, kMaxModes>;
+  const auto for_each_cell = [&, scale = 1 / std::sqrt(grain())](auto visit) {
+    tensor::Block block;
+    for (const tensor::RunPointer& run : cells_.runs()) {
+      for (size_t number = 0; number < run->blocks(); ++number) {
+        run->decode(number, block);
+        for (size_t i = 0; i < block.size; ++i) {
+          Places places;
+          float weight = 1;
+          float largest = 1;
+          for (int mode = 0; mode < time; ++mode) {
+            places[mode] = offsets[mode] + block.index[mode][i];
+            weight *= weights[places[mode]];
+            largest = std::max(largest, weights[places[mode]]);
+          }
+          const auto value = static_cast<float>(scale * block.value[i]);
+          const float energy = weight * value * value;
+          if (weight < 2 * largest || energy < 1) visit(std::span(places).first(time), energy);
+        }
+      }
+    }
+  };
+
+  for (int step = 0; step < kRakingSteps; ++step) {
+    std::vector<float> slices(drawn.size());
+    for_each_cell([&](auto places, float energy) {
+      for (const uint32_t place : places) slices[place] += energy;
+    });
+    std::vector<float> lacking(drawn.size());  // Each slice's, as a share of what it has.
+    for (size_t i = 0; i < drawn.size(); ++i) {
+      if (std::isfinite(wanted[i]) && slices[i] > 0)
+        lacking[i] = std::clamp(wanted[i] / slices[i], 0.5F, 2.0F) - 1;
+    }
+    std::vector<float> added(drawn.size());
+    for_each_cell([&](auto places, float energy) {
+      const auto is_light = [&](uint32_t place) { return drawn[place] >= kLeastLight; };
+      const uint32_t judge = std::ranges::min(places, {}, [&](uint32_t it) { return wanted[it]; });
+      const float each =
+          energy * lacking[judge] / std::max<int>(std::ranges::count_if(places, is_light), 1);
+      for (const uint32_t place : places) added[place] += each;
+    });
+    for (size_t i = 0; i < drawn.size(); ++i) {
+      if (drawn[i] < kLeastLight || !(slices[i] > 0)) continue;
+      weights[i] =
+          std::clamp(weights[i] * (1 + added[i] / slices[i]), 1 + (drawn[i] - 1) / kMostAdjustment,
+                     1 + (drawn[i] - 1) * kMostAdjustment);
+    }
+  }
+  for (int mode = 0; mode < time; ++mode)
+    std::copy_n(weights.begin() + offsets[mode], weights_[mode].size(), weights_[mode].begin());
 }
 
 // A cell that is light in two modes may stand for more than any label does. It would pass for a
 // pattern, and a real one that has such cells is under the grain. So it is left out.
-tensor::Cells CoreTensor::weighted_cells() const {
+tensor::Cells CoreTensor::cells() const {
   const int modes = cells_.modes();
   const tensor::ValueTable& value = tensor::ValueTable::of(cells_.values());
   const double most = grain();
@@ -128,7 +148,7 @@ tensor::Cells CoreTensor::weighted_cells() const {
   return tensor::Cells(tensor::Values::kCount, cells_.labels(), std::move(runs)).naming_all();
 }
 
-// Raking: each light label's weight moves with the error in the norms of the components that hold
+// Each light label's weight moves with the error in the norms of the components that hold
 // its slice. Those that cancel say little about the cells, and do not count.
 void CoreTensor::calibrate(int mode, const Matrix& rows, const PerMode& grams) {
   const Small overlap = hadamard(grams);
@@ -156,80 +176,45 @@ void CoreTensor::calibrate(int mode, const Matrix& rows, const PerMode& grams) {
   }
 }
 
-Factors CoreTensor::shrunk(const Factors& model) {
-  const Layout& layout = whole_.layout();
-  std::vector<Matrix> own(layout.modes());
-  for (int mode = 0; mode < layout.modes(); ++mode)
-    own[mode] = picked(model.rows.own[mode], model.rows.core[mode].get(), own_rows_[mode]);
-  const auto by_member = sent_to_root(layout.team(), own);
-  if (!layout.team().is_root()) return {};
-
-  Shards rows;
-  for (int mode = 0; mode < layout.modes(); ++mode) {
-    Matrix& all = rows.own.emplace_back(weights_[mode].size(), model.width());
-    for (size_t seat = 0; seat < by_member.size(); ++seat)
-      add_rows(by_member[seat].at(mode), places_[seat][mode], nullptr, all);
-    if (mode + 1 < layout.modes()) calibrate(mode, all, model.grams);
-    scale_by_roots(all, weights_[mode]);
-  }
-  als_.emplace(whole_, weighted_cells());
-  return als_->factors(std::move(rows));
+void CoreTensor::scale(int mode, Matrix& rows) const {
+  for_each_row(rows.rows(), [&](size_t i) {
+    const float root = std::sqrt(weights_[mode][i]);
+    for (float& entry : rows.row(i)) entry *= root;
+  });
 }
 
-// In each mode, found = base T + D by least squares. The whole gets model T + D, with the rows of D
-// weighted so that their products with the cells are unbiased.
-Factors CoreTensor::lifted(const Factors& model, const Factors& base, const Factors& found) const {
-  struct Lift {
-    std::vector<std::vector<double>> mix;
-    std::vector<std::vector<double>> grams;
-    size_t width = 0;
-  };
-  const Layout& layout = whole_.layout();
-  Team& team = layout.team();
-  PerMode mix;
-  PerMode grams;
-  std::vector<std::vector<Matrix>> by_member(places_.size());
-  for (int mode = 0; team.is_root() && mode < layout.modes(); ++mode) {
-    Small shared = ridge_inverse(base.grams[mode], kLiftRidge) *
-                   tensor::cross(base.rows.own[mode], found.rows.own[mode]);
-    if (mode + 1 == layout.modes()) shared.setZero();
-    Matrix rest = found.rows.own[mode];
-    tensor::multiply_add(base.rows.own[mode], -shared, rest);
-    const Eigen::VectorXd scales =
-        base.grams[mode].diagonal().cwiseSqrt().cwiseProduct(inverse_norms(model.grams[mode]));
-    mix.emplace_back(scales.asDiagonal() * shared);
-    grams.emplace_back(mix[mode].transpose() * model.grams[mode] * mix[mode] + tensor::gram(rest));
-    if (whole_.settings().nonnegative()) grams[mode] = grams[mode].cwiseMax(0);
-    scale_by_roots(rest, weights_[mode]);
-    for (size_t seat = 0; seat < places_.size(); ++seat)
-      by_member[seat].push_back(picked(rest, nullptr, places_[seat][mode]));
-  }
-  const Lift lift =
-      team.agree(Lift{flattened(mix), flattened(grams), grams.empty() ? 0UL : grams[0].cols()});
-  if (lift.width == 0 || lift.width > Matrix::kMaxColumns)
-    throw Error(Code::kCorrupt, "a lift has the wrong width");
-  expect_shape(lift.mix, layout.modes(), model.width() * lift.width);
-  expect_shape(lift.grams, layout.modes(), lift.width * lift.width);
-  mix = unflattened(lift.mix, model.width());
-  const std::vector<Matrix> rest = sent_from_root(team, std::move(by_member));
+Indexes CoreTensor::places(int mode, std::span<const Key> keys) {
+  Indexes places = dictionaries_[mode].add(keys);
+  if (dictionaries_[mode].labels().size() != weights_[mode].size())
+    throw Error(Code::kCorrupt, "a peer has a label that the core lacks");
+  return places;
+}
 
-  Factors start{.grams = unflattened(lift.grams, lift.width)};
-  for (int mode = 0; mode < layout.modes(); ++mode) {
-    Matrix& own = start.rows.own.emplace_back();
-    if (model.rows.core[mode]) {
-      tensor::LabelSet labels = model.rows.core[mode]->labels();
-      for (const tensor::Index label : own_rows_[mode]) labels.insert(label);
-      start.rows.core.set(mode, std::move(labels));
-      const tensor::Subset* subset = start.rows.core[mode].get();
-      tensor::multiply(packed(layout, model.rows, mode).unpacked(subset), mix[mode], own);
-    } else {
-      tensor::multiply(model.rows.own[mode], mix[mode], own);
+Shards CoreTensor::rows_of(const Model& model) const {
+  const int time = model.rows.modes() - 1;
+  factors::Rows rows = model.rows;
+  if (team_.size() > 1) {
+    factors::Rows kept(model.rows.modes(), model.rows.width());
+    for (int mode = 0; mode <= time; ++mode) {
+      const std::vector<Key> keys = mode < time ? labels_.keys(mode) : rows.keys(mode);
+      kept = kept.with_packed(mode, keys, rows.locate(mode, keys));
     }
-    add_rows(rest.at(mode), own_rows_[mode], start.rows.core[mode].get(), own);
-    sparsify(own, hadamard(start.grams, mode).diagonal(), whole_.unit());
+    rows = rows_on_root(team_, kept);
   }
-  layout.share(start.rows);
-  return start;
+  Shards shards;
+  for (int mode = 0; team_.is_root() && mode <= time; ++mode) {
+    rows.gather(mode, cells_.labels(mode).to_vector(), shards.own.emplace_back());
+    scale_columns(shards.own[mode], as_vector(model.summary.scales[mode]));
+  }
+  return shards;
+}
+
+Shards CoreTensor::shrunk(Shards rows, const PerMode* grams) {
+  for (size_t mode = 0; mode + 1 < rows.own.size(); ++mode) {
+    if (grams != nullptr && grain() > 0) calibrate(mode, rows.own[mode], *grams);
+    scale(mode, rows.own[mode]);
+  }
+  return rows;
 }
 
 }  // namespace tidecp::cp

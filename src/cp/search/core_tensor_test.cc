@@ -1,6 +1,5 @@
-#include "cp/search/core_tensor.h"
-
 #include "cp/fixtures_test.h"
+#include "cp/search/lift.h"
 
 namespace tidecp::cp {
 namespace {
@@ -45,7 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Members, CoreTensorTest, testing::Values(1, 3));
 
 TEST_P(CoreTensorTest, HasItsSizeAndKeepsEachPatternsEnergy) {
   with_model(flows(), 2, [](const Als& als, const Factors& model) {
-    CoreTensor core(als, kSize, 1);
+    Lift core(als, kSize, 1);
     Factors small = core.shrunk(model);
     if (!als.layout().team().is_root()) return;
     const tensor::Cells& cells = core.als().layout().cells();
@@ -59,7 +58,7 @@ TEST_P(CoreTensorTest, HasItsSizeAndKeepsEachPatternsEnergy) {
 
 TEST_P(CoreTensorTest, ALiftGivesTheLabelsThatWereLeftOutTheirRows) {
   with_model(flows(), 2, [](const Als& als, const Factors& model) {
-    CoreTensor core(als, kSize, 1);
+    Lift core(als, kSize, 1);
     const Factors found = core.shrunk(model);
     const Factors nothing = als.zeros(2);
     Factors lifted = core.lifted(nothing, core.shrunk(nothing), found);
@@ -73,7 +72,7 @@ TEST_P(CoreTensorTest, AHugeCountCrowdsNoPatternOut) {
   tensor::Entries entries = flows();
   entries.append({key(7), key(7), key(7), key(0)}, 1e12);
   with_model(entries, 3, [](const Als& als, const Factors& model) {
-    CoreTensor core(als, kSize, 1);
+    Lift core(als, kSize, 1);
     Factors small = core.shrunk(model);
     if (!als.layout().team().is_root()) return;
     core.als().sweep(small);

@@ -30,7 +30,7 @@ void store(const Layout& layout, const Shards& before, int mode, Matrix& after, 
 
 std::optional<Model> without_expired(Context context, Model model, const tensor::Cells& expired,
                                      Key first_kept) {
-  const AuditPolicy& policy = context.settings.search->audit;
+  const CheckPolicy& policy = context.settings.search->check;
   const int time = context.settings.modes - 1;
   Summary& summary = model.summary;
   const auto has_expired = [&](const OpenBin& bin) { return bin.key < first_kept; };

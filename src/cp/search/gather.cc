@@ -33,6 +33,10 @@ bool should_gather(Context context, double pieces, const tensor::Cells& cells) {
   return context.team.agree(bytes <= settings.search_bytes);
 }
 
+factors::Rows rows_on_root(Team& team, const factors::Rows& rows) {
+  return factors::redeal(team, rows, partition::Placement::even({team.members().data(), 1}, 1));
+}
+
 void on_root(Context context, const Model& model, const tensor::Cells& cells,
              absl::FunctionRef<void(Context, const Model&, const tensor::Cells&)> solve,
              bool with_shown) {
@@ -40,7 +44,7 @@ void on_root(Context context, const Model& model, const tensor::Cells& cells,
   const NodeId root = team.members().front();
   const auto placement = partition::Placement::even({&root, 1}, 1);
   const auto gathered = [&](const Model& spread) {
-    return Model{spread.summary, factors::redeal(team, spread.rows, placement)};
+    return Model{spread.summary, rows_on_root(team, spread.rows)};
   };
   Model whole = gathered(model);
   if (with_shown) whole.shown = std::make_shared<const Model>(gathered(*model.shown));

@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "cp/solve/row_ops.h"
-#include "cp/solve/sums.h"
 
 namespace tidecp::cp {
 namespace {
@@ -13,8 +12,8 @@ namespace {
 // Holes with under this share of a pattern's energy cannot be told from rounding.
 constexpr double kLeastShare = 1e-3;
 
-// With no miniature, the powers of all finds would take twice the memory of the scouts.
-constexpr size_t kFindsAtOnceInAllCells = tensor::Matrix::kPadding / 2;
+// The powers of all finds would take twice the memory of the scouts.
+constexpr size_t kFindsAtOnce = tensor::Matrix::kPadding / 2;
 
 // Holes of energy e gain at most sqrt(2 e lead). That is under slope * lead + e / (2 slope).
 double beyond_slope(double energy, double slope) { return energy / (2 * slope); }
@@ -48,9 +47,9 @@ tensor::Matrix powers(const Scouts& scouts, Finds finds, int mode, const Weights
     const double weight = weights.empty() ? 1 : weights[mode][i];
     for (size_t k = 0; k < count; ++k) {
       const size_t column = finds[k].column;
-      const double entry = own(i, column) * scales[column] / weight;
-      both(i, k) = weight * entry * entry;
-      both(i, count + k) = both(i, k) * entry * entry;
+      const double entry = own(i, column) * scales[column];
+      both(i, k) = entry * entry;
+      both(i, count + k) = both(i, k) * entry * entry / weight;
     }
   });
   return both;
@@ -64,9 +63,7 @@ std::vector<Holes> holes_of(const Layout& layout, const Scouts& scouts, Finds fi
   for (int mode = 0; mode < layout.modes(); ++mode) {
     sums.col(mode) = totals(rows.own.emplace_back(powers(scouts, finds, mode, weights)));
   }
-  layout.share(rows);
-  Small on_cells = tensor::sums_on_nonzeros(layout.cells(), layout.for_cells(rows));
-  sum_over(layout.team(), {&sums, &on_cells});
+  const Small on_cells = tensor::sums_on_nonzeros(layout.cells(), layout.for_cells(rows));
   const Eigen::VectorXd whole = sums.rowwise().prod();
   const Eigen::VectorXd empty = whole - on_cells;
 
@@ -84,25 +81,20 @@ std::vector<Holes> holes_of(const Layout& layout, const Scouts& scouts, Finds fi
 
 }  // namespace
 
-std::vector<Holes> find_holes(const Layout& layout, const Scouts& scouts, double weakest,
-                              double mean_energy, const Weights& weights) {
+std::vector<Holes> find_holes(const Residual& residual, const Scouts& scouts, double weakest,
+                              double mean_energy) {
   const auto may_lead = [&](const Scouts::Find& find) {
     return beyond_slope(find.energy, 1) > gap(find.energy, weakest);
   };
-  const bool flat = layout.cells().values() == tensor::Values::kBinary;
-  const size_t count =
-      layout.team().agree<size_t>(flat ? 0 : std::ranges::count_if(scouts.finds, may_lead));
-  if (count == 0) return {};
-  if (count > scouts.finds.size()) throw Error(Code::kCorrupt, "there are not so many finds");
-
-  const size_t at_once = weights.empty() ? kFindsAtOnceInAllCells : count;
+  const size_t count = std::ranges::count_if(scouts.finds, may_lead);
   std::vector<Holes> found;
-  for (size_t first = 0; first < count; first += at_once) {
-    const Finds finds = Finds(scouts.finds).subspan(first, std::min(at_once, count - first));
-    std::ranges::copy(holes_of(layout, scouts, finds, weakest, mean_energy, weights),
-                      std::back_inserter(found));
+  for (size_t first = 0; first < count; first += kFindsAtOnce) {
+    const Finds finds = Finds(scouts.finds).subspan(first, std::min(kFindsAtOnce, count - first));
+    std::ranges::copy(
+        holes_of(residual.layout, scouts, finds, weakest, mean_energy, residual.weights),
+        std::back_inserter(found));
   }
-  return layout.team().agree(found);
+  return found;
 }
 
 double gain_from(double lead, std::span<const Holes> holes, size_t rank) {

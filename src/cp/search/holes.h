@@ -11,10 +11,10 @@
 
 namespace tidecp::cp {
 
-// Of the finds that are steep, and that could take that place once their holes are filled. The
-// last two arguments are those of send_scouts(). Collective, and the same on every member.
-std::vector<Holes> find_holes(const Layout& layout, const Scouts& scouts, double weakest,
-                              double mean_energy, const Weights& weights);
+// Of the finds that are steep, and that could take that place once their holes are filled.
+// `mean_energy` is that of the tensor's cells.
+std::vector<Holes> find_holes(const Residual& residual, const Scouts& scouts, double weakest,
+                              double mean_energy);
 
 // The most that a refit of this rank gains by changes for which the gate has booked `lead`.
 double gain_from(double lead, std::span<const Holes> holes, size_t rank);

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "cp/gate.h"
-#include "cp/search/core_tensor.h"
 #include "cp/search/fold.h"
+#include "cp/search/lift.h"
 #include "cp/search/negative.h"
 #include "cp/search/prune.h"
 #include "cp/search_policy.h"
@@ -25,17 +25,15 @@ Improved left_out(Search& search) {
   const double weakest = prices(search.best().grams).front();
   Improved found{
       .rivals = scouts.energies(),
-      .holes =
-          als.values() == tensor::Values::kBinary
-              ? std::vector<Holes>()
-              : find_holes(als.layout(), scouts, search.weakest(),
-                           als.energy() / std::max<double>(als.layout().cells().pieces(), 1), {}),
+      .holes = als.values() == tensor::Values::kBinary
+                   ? std::vector<Holes>()
+                   : find_holes(search.residual(), scouts, search.weakest(), als.mean_energy()),
       .futile = std::max(negative_lead(scouts, scouts.finds.size(), weakest), 0.0)};
   found.is_barren = search.is_barren();
   for (double& rival : found.rivals) rival = std::min(rival, weakest);
   // The last scouts avoid the hosts that earlier ones tried.
   double best = 0;
-  for (const double find : search.finds()) best = std::max(best, find < weakest ? find : 0);
+  for (const double find : search.last_finds()) best = std::max(best, find < weakest ? find : 0);
   if (found.rivals.empty() || best > found.rivals[0])
     found.rivals.insert(found.rivals.begin(), best);
   return found;
@@ -66,14 +64,9 @@ class Improver {
 
   // The usual core, or a larger one if light patterns matter to the fit.
   CoreSize core_size() const {
-    const Settings& settings = als_.settings();
-    const double fineness = is_zero(model_)
-                                ? kUsualFineness
-                                : fineness_for(model_.grams, als_.fit(model_), als_.energy());
-    const double wanted = policy_.work * std::min(fineness / kUsualFineness, policy_.most_finer);
-    const double fitting = std::max(settings.search_bytes / policy_.bytes, policy_.least_work);
-    return {std::min(wanted, fitting), policy_.work_of_a_label(settings.rank),
-            static_cast<size_t>(policy_.labels_for_fineness * fineness)};
+    return cp::core_size(als_.settings(),
+                         fineness_for(model_.grams, als_.fit(model_), als_.energy()),
+                         policy_.labels_of_a_search);
   }
 
   bool is_own_core() const {
@@ -98,7 +91,7 @@ class Improver {
     std::optional<bool> is_barren;
     for (int round = 0; round < policy_.most_cores; ++round) {
       const CoreSize size = team_.agree(core_size());
-      CoreTensor core(als_, size, ++seed_);
+      Lift core(als_, size, ++seed_);
       const bool is_new = team_.agree(is_zero(model_));
       if (team_.agree((round > 0 || is_new) && core.grain() > 0 && has_room())) weigh_rivals(core);
       // Where a model fits next to nothing, the core's heaviest lone cells outweigh its components.
@@ -142,7 +135,7 @@ class Improver {
     return policy_.copies * rows * sizeof(float) < als_.settings().search_bytes;
   }
 
-  Factors on_core(CoreTensor& core) const {
+  Factors on_core(Lift& core) const {
     Factors base = core.shrunk(model_);
     for (int done = 0; team_.is_root() && done < policy_.base_sweeps; ++done)
       core.als().sweep(base);
@@ -151,7 +144,7 @@ class Improver {
 
   // Lifts a *pool* of nonnegative patterns, which are the model's and its rivals, for their exact
   // norms.
-  void weigh_rivals(CoreTensor& core) {
+  void weigh_rivals(Lift& core) {
     const Factors base = on_core(core);
     Factors pool;
     if (team_.is_root()) {
@@ -176,9 +169,9 @@ class Improver {
     core.shrunk(pool);
   }
 
-  Verdict search_core(const CoreTensor& core, const Factors& base, Effort effort, Factors& found) {
+  Verdict search_core(const Lift& core, const Factors& base, Effort effort, Factors& found) {
     const Als& als = core.als();
-    Search search(als, base, seed_);
+    Search search(als, base, seed_, core.weights());
     const double least = std::min(policy_.worth_lifting * search.allowance(),
                                   (kClearLead - 1) * search.weakest() + core.grain());
     Verdict verdict{.is_preferred = run_plan(search, effort, seed_), .left_out = left_out(search)};
@@ -190,8 +183,8 @@ class Improver {
 
   // The first sweep solves the sources against only the core's labels, so there are two. Returns
   // the gain over the model, and sets `gained` to that of the winner's last sweep.
-  double lift(const CoreTensor& core, const Factors& base, const Factors& found,
-              const Verdict& verdict, double& gained) {
+  double lift(const Lift& core, const Factors& base, const Factors& found, const Verdict& verdict,
+              double& gained) {
     model_.rows.copies.clear();
     Factors challenger = core.lifted(model_, base, found);
     als_.quick_sweep(challenger);

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cp/fixtures_test.h"
-#include "cp/search/probe.h"
+#include "cp/search/debt.h"
 #include "cp/search_policy.h"
 
 namespace tidecp::cp {
@@ -139,12 +139,15 @@ TEST(Improve, ABarrenInventoryStandsUntilProbesHaveFoundAPatternThatItWouldList)
   replay.ingest(flows);
   Summary summary = replay.summary();
   Watch watch = *replay.members()[0].model.watch;
-  const auto stands = [&] { return unlisted({.rank = 8}, summary, watch).has_value(); };
-  watch.probes = {.through = summary.accounts.now, .suspects = {.energies = {2}}};
+  const Settings settings{.rank = 8};
+  const auto stands = [&] {
+    return Debt(settings, summary, watch, tensor::Values::kBinary).unlisted().has_value();
+  };
+  watch.figures.probes = {.through = summary.accounts.now, .suspects = {.energies = {2}}};
   EXPECT_TRUE(stands());
-  watch.probes->suspects.energies = {60};
+  watch.figures.probes->suspects.energies = {60};
   EXPECT_FALSE(stands());
-  watch.probes->suspects.energies = {2};
+  watch.figures.probes->suspects.energies = {2};
   summary.accounts.now.changed += 0.01 * summary.energy;  // No probe has seen this.
   EXPECT_FALSE(stands());
 }

@@ -13,17 +13,15 @@
 #include "cp/search/prune.h"
 #include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
-#include "cp/solve/sums.h"
 
 namespace tidecp::cp {
 namespace {
 
 constexpr size_t kSeedsOfAKind = 16;  // In one party.
 constexpr int kMostParties = 32;
-constexpr size_t kManyPatterns = 200;
 constexpr size_t kMostChosen = 64;
-constexpr double kSampleCells = 50'000;  // On each member.
-constexpr double kFewCells = 16;         // A pattern with no more in the sample may go unseen.
+constexpr double kListedCells = 50'000;
+constexpr double kFewCells = 16;  // A pattern with no more in the sample may go unseen.
 
 constexpr double kSameCosine = 0.7;  // Of two sketches of one pattern.
 
@@ -31,10 +29,9 @@ constexpr double kSameCosine = 0.7;  // Of two sketches of one pattern.
 // cosines that their columns have, so no rows need be kept.
 constexpr int kSketchSize = 64;
 
-// The sketches of the columns, with each row times its scale. Nearly all entries are zeros, so the
+// The sketches of the columns. Nearly all entries are zeros, so the
 // signs are made only for the others. Parts are added in one order, whatever the threads.
-Small sketches_of(const tensor::Matrix& rows, std::span<const Key> keys, int mode,
-                  absl::FunctionRef<float(size_t row)> scale) {
+Small sketches_of(const tensor::Matrix& rows, std::span<const Key> keys, int mode) {
   constexpr size_t kParts = 16;
   const Indexes used = tensor::LabelSet::nonzero(rows).indexes();
   std::vector<Small> parts(kParts, Small::Zero(kSketchSize, rows.cols()));
@@ -42,10 +39,8 @@ Small sketches_of(const tensor::Matrix& rows, std::span<const Key> keys, int mod
     for (size_t k = used.size() * part / kParts; k < used.size() * (part + 1) / kParts; ++k) {
       const size_t i = used[k];
       const uint64_t bits = mix(hash(keys[i], mode));
-      const double size = scale(i);
-      const std::array sizes{-size, size};
       Eigen::Matrix<double, kSketchSize, 1> signs;
-      for (int bit = 0; bit < kSketchSize; ++bit) signs[bit] = sizes[bits >> bit & 1];
+      for (int bit = 0; bit < kSketchSize; ++bit) signs[bit] = 2.0 * (bits >> bit & 1) - 1;
       for (size_t column = 0; column < rows.cols(); ++column) {
         if (rows(i, column) != 0) parts[part].col(column) += rows(i, column) * signs;
       }
@@ -55,32 +50,29 @@ Small sketches_of(const tensor::Matrix& rows, std::span<const Key> keys, int mod
   return parts[0];
 }
 
-// Methods are collective.
 class Inventory {
  public:
-  Inventory(const Standing& model, const Residual& residual)
+  Inventory(const Standing& model, const Residual& residual, uint64_t seed)
       : model_(model),
         residual_(residual),
-        seed_(mix(residual.seed)),
-        sample_(seed_sample(layout_, kSampleCells, seed_)),
-        sketches_(sketched(residual.explained, 0.5)),
+        seed_(mix(seed)),
+        sample_(seed_sample(layout_, kListedCells, seed_)),
+        sketches_(sketched(residual.explained)),
         worth_(price_of_each(model.grams)) {
     for (Small& sketch : sketches_) sketch.conservativeResize(Eigen::NoChange, rank_);
-    if (layout_.team().agree(least_ * kSampleCells < kFewCells * model.energy))
-      fibers_ = long_fibers(layout_, sample_, residual.explained, seed_);
+    if (least_ * kListedCells < kFewCells * model.energy)
+      fibers_ = long_fibers(residual, sample_, seed_);
   }
 
   // Sends a party to cells that no earlier one has covered. Returns whether it added a pattern.
   bool extend() {
-    const Shards& explained = residual_.explained;
-    std::vector<Seed> seeds = draw_seeds(layout_, sample_, explained, kSeedsOfAKind, ++seed_);
-    std::ranges::copy(
-        draw_on_fibers(layout_, fibers_.value_or(sample_), explained, kSeedsOfAKind, ++seed_),
-        std::back_inserter(seeds));
+    std::vector<Seed> seeds = draw_seeds(residual_, sample_, kSeedsOfAKind, ++seed_);
+    std::ranges::copy(draw_on_fibers(residual_, fibers_.value_or(sample_), kSeedsOfAKind, ++seed_),
+                      std::back_inserter(seeds));
     const Scouts scouts = send(seeds);
     if (scouts.finds.empty()) return false;
     const size_t before = seeds_.size();
-    const PerMode sketches = sketched(scouts.rows, -0.5);
+    const PerMode sketches = sketched(scouts.rows);
     for (const Scouts::Find& find : scouts.finds) {
       if (find.energy > least_) {
         add(sketches, find, seeds[find.column]);
@@ -88,43 +80,30 @@ class Inventory {
         weak_.push_back(seeds[find.column]);
       }
     }
-    if (!layout_.team().agree(seeds_.size() > before)) return false;
-    sample_ = uncovered(layout_, sample_, scouts.rows);
-    if (fibers_) fibers_ = uncovered(layout_, *fibers_, scouts.rows);
+    if (seeds_.size() == before) return false;
+    sample_ = uncovered(sample_, scouts.rows);
+    if (fibers_) fibers_ = uncovered(*fibers_, scouts.rows);
     return true;
   }
 
   // Scouts do not see one another, so each finds again what it found before.
   Crossings scout_groups() {
-    Team& team = layout_.team();
-    const std::vector<Seed> seeds =
-        team.agree(team.is_root() ? seeds_of_groups() : std::vector<Seed>());
-    return {send(seeds), team.agree(!has_groups_ && seeds_.size() > kManyPatterns)};
+    const std::vector<Seed> seeds = seeds_of_groups();
+    return {send(seeds), !has_groups_};
   }
 
  private:
   Scouts send(std::span<const Seed> seeds) const {
-    if (seeds.size() > kMostChosen) throw Error(Code::kCorrupt, "there are too many seeds");
-    Scouts scouts =
-        send_scouts(factors::Kind::kSigned, layout_, residual_.explained, seeds,
-                    quick_passes(layout_.modes()), model_.mean_energy, residual_.weights);
+    Scouts scouts = send_scouts(residual_, seeds, model_.mean_energy);
     // No fold of a nonnegative model can use what needs negative entries.
-    if (model_.settings.nonnegative()) discount_negative(layout_.team(), scouts, HUGE_VAL);
+    if (model_.settings.nonnegative()) discount_negative(scouts, HUGE_VAL);
     return scouts;
   }
 
-  // Of the rows times this power of their labels' weights.
-  PerMode sketched(const Shards& rows, float power) const {
-    PerMode sketches(layout_.modes());
-    std::vector<Small*> sums;
-    for (int mode = 0; mode < layout_.modes(); ++mode) {
-      const Weights& weights = residual_.weights;
-      sketches[mode] = sketches_of(rows.own[mode], layout_.keys(mode), mode, [&](size_t i) {
-        return weights.empty() ? 1 : std::pow(weights[mode][i], power);
-      });
-      sums.push_back(&sketches[mode]);
-    }
-    sum_over(layout_.team(), sums);
+  PerMode sketched(const Shards& rows) const {
+    PerMode sketches;
+    for (int mode = 0; mode < layout_.modes(); ++mode)
+      sketches.push_back(sketches_of(rows.own[mode], layout_.keys(mode), mode));
     return sketches;
   }
 
@@ -189,7 +168,7 @@ class Inventory {
   std::vector<double> worth_;            // Of each term.
   std::vector<Seed> seeds_;              // Of each find.
   std::vector<Seed> weak_;               // Unlisted finds, best first. A freed column takes any.
-  bool has_groups_ = false;              // However weak. Only the root knows.
+  bool has_groups_ = false;              // However weak.
 };
 
 }  // namespace
@@ -213,8 +192,8 @@ double most_gain_by_sharing(const Standing& model, std::span<const double> energ
   return gain;
 }
 
-Crossings scout_crossings(const Standing& model, const Residual& residual) {
-  Inventory inventory(model, residual);
+Crossings scout_crossings(const Standing& model, const Residual& residual, uint64_t seed) {
+  Inventory inventory(model, residual, seed);
   for (int sent = 0; sent < kMostParties && inventory.extend();) ++sent;
   return inventory.scout_groups();
 }

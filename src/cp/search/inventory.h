@@ -7,14 +7,6 @@
 
 namespace tidecp::cp {
 
-// The cells in which to look for what a model leaves out. It borrows what it refers to.
-struct Residual {
-  const Layout& layout;
-  const Shards& explained;  // As for send_scouts(), and shared. The model is its first columns.
-  const Weights& weights;
-  uint64_t seed;
-};
-
 // A model's figures beside those of its tensor. It borrows the Gram matrices.
 struct Standing {
   Settings settings;
@@ -31,10 +23,10 @@ double most_gain_by_sharing(const Standing& model, std::span<const double> energ
 
 struct Crossings {
   Scouts scouts;   // Of the patterns in the best groups, if any may be worth its components.
-  bool is_barren;  // Whether the inventory was long, and nothing in it crosses.
+  bool is_barren;  // Whether nothing in the inventory crosses.
 };
 
-// Takes an inventory. Collective.
-Crossings scout_crossings(const Standing& model, const Residual& residual);
+// Takes an inventory. For a team of one.
+Crossings scout_crossings(const Standing& model, const Residual& residual, uint64_t seed);
 
 }  // namespace tidecp::cp

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cp/solve/row_ops.h"
-#include "cp/solve/sums.h"
 
 namespace tidecp::cp {
 namespace {
@@ -12,14 +11,13 @@ namespace {
 constexpr double kLeastNegative = 0.1;
 
 // For each scout and mode, the column's positive energy less its negative, over their sum.
-Small leanings_of(Team& team, const std::vector<tensor::Matrix>& rows) {
+Small leanings_of(const std::vector<tensor::Matrix>& rows) {
   Small signed_sums(rows[0].cols(), rows.size());
   Small sums = signed_sums;
   for (size_t mode = 0; mode < rows.size(); ++mode) {
     signed_sums.col(mode) = leanings(rows[mode]);
     sums.col(mode) = squares(rows[mode]);
   }
-  sum_over(team, {&signed_sums, &sums});
   return (sums.array() > 0).select(signed_sums.cwiseQuotient(sums), 0);
 }
 
@@ -36,17 +34,14 @@ Small flips_for(const Small& leanings) {
 
 }  // namespace
 
-Small positive_flips(Team& team, const Shards& rows) {
-  return flips_for(leanings_of(team, rows.own));
-}
+Small positive_flips(const Shards& rows) { return flips_for(leanings_of(rows.own)); }
 
-void discount_negative(Team& team, Scouts& scouts, double futile) {
+void discount_negative(Scouts& scouts, double futile) {
   if (scouts.finds.empty()) return;
-  const Small leanings = leanings_of(team, scouts.rows.own);
+  const Small leanings = leanings_of(scouts.rows.own);
   const Small flips = flips_for(leanings);
   for (Eigen::Index mode = 0; mode < flips.cols(); ++mode) scouts.scale(mode, flips.col(mode));
   const Eigen::ArrayXd positive = ((1 + leanings.array() * flips.array()) / 2).rowwise().prod();
-  futile = team.agree(futile);
   for (Scouts::Find& find : scouts.finds) {
     const double share = 1 - positive[find.column];
     find.negative = share < kLeastNegative ? 0 : share * find.energy;

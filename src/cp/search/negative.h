@@ -14,12 +14,12 @@
 
 namespace tidecp::cp {
 
-// For each component and mode, the sign that makes it as positive as it can be. Collective.
-Small positive_flips(Team& team, const Shards& rows);
+// For each component and mode, the sign that makes it as positive as it can be.
+Small positive_flips(const Shards& rows);
 
 // Flips the scouts' columns in pairs, so that each is as positive as it can be. Then each find
-// loses its negative part, or `futile` if that is less. Collective.
-void discount_negative(Team& team, Scouts& scouts, double futile);
+// loses its negative part, or `futile` if that is less.
+void discount_negative(Scouts& scouts, double futile);
 
 // Among the first `count` finds, the most that one exceeds `bar` by, thanks to its negative part.
 double negative_lead(const Scouts& scouts, size_t count, double bar);

@@ -8,8 +8,8 @@
 
 #include "base/parallel.h"
 #include "cp/gate.h"
-#include "cp/search/core_tensor.h"
 #include "cp/search/fold.h"
+#include "cp/search/lift.h"
 #include "cp/search/tangle.h"
 #include "cp/search/verify.h"
 #include "cp/search_policy.h"
@@ -51,7 +51,7 @@ double try_starts(Search& search, uint64_t seed) {
   const tensor::Cells& cells = als.layout().cells();
   if (size.work_of(cells.pieces(), cells.label_count()) < 2 * size.work)
     return try_starts_here(search, seed);
-  CoreTensor core(als, size, seed);
+  Lift core(als, size, seed);
   Factors base = core.shrunk(search.best());
   core.als().sweep(base);
   core.als().accelerate(base, policy.wild_sweeps, policy.settled_start);
@@ -100,9 +100,15 @@ class Plan {
     return energy > std::max(search_.allowance(), policy_.least_cells * als_.mean_energy());
   }
 
+  double sudden() const {
+    const std::vector<double>& finds = search_.finds();
+    return std::max(effort_.sudden,
+                    std::min(effort_.unchecked, finds.empty() ? 0 : std::ranges::max(finds)));
+  }
+
   // Whether the changes may have brought patterns that no earlier search has met.
   bool is_upset() const {
-    return effort_.growth >= policy_.growth_of_a_load || is_decisive(effort_.sudden) ||
+    return effort_.growth >= policy_.growth_of_a_load || is_decisive(sudden()) ||
            (!effort_.doubts_gains && gained_ > policy_.large_gain * search_.allowance());
   }
 

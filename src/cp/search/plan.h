@@ -8,13 +8,14 @@ namespace tidecp::cp {
 
 // What has happened since the last search.
 struct Effort {
-  double growth = 0;  // The share of the tensor's energy that has changed.
-  double sudden = 0;  // The energy of the best pattern that audits have found in those changes.
+  double growth = 0;     // The share of the tensor's energy that has changed.
+  double sudden = 0;     // The energy of the best pattern that checks have found in those changes.
+  double unchecked = 0;  // That of the changes which no check has seen. Any find may lie in them.
   bool is_barren = false;  // The last inventory was, and they have found little since.
   // The *free work*, in sweeps, which may be spent however little has changed. It is a fixed
   // amount, so for a large tensor it is a small part of one sweep.
   double sweeps = 0;
-  bool small = false;  // A full refresh costs so little that there is no call for audits.
+  bool small = false;  // A full refresh costs so little that there is no call for checks.
   bool doubts_gains =
       false;  // They may be the chance of a sample, so only a lift can confirm them.
 };

@@ -254,6 +254,13 @@ std::vector<double> losses(const PerMode& grams, double least_share) {
   return all;
 }
 
+double level_for(std::span<const double> losses, double gain) {
+  double level = HUGE_VAL;
+  int weaker = 0;
+  for (const double loss : losses) level = std::min(level, (gain += loss) / ++weaker);
+  return level;
+}
+
 PerMode prune(const PerMode& grams, int rank, double least_share) {
   // The last few to go are the close calls, so the rest are refitted before those are made.
   constexpr size_t kCloseCalls = 2;

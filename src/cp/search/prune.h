@@ -11,7 +11,10 @@ namespace tidecp::cp {
 // It is 0 for one that prune() would drop at this `least_share`.
 std::vector<double> losses(const PerMode& grams, double least_share = 0);
 
-// The same in the order of the components.
+// The energy at which patterns would gain this much in all, in the places of the weaker components.
+double level_for(std::span<const double> losses, double gain);
+
+// As losses(), in the order of the components.
 std::vector<double> loss_of_each(const PerMode& grams, double least_share = 0);
 
 // Narrows a model to `rank` components. Returns a matrix T_n for each mode such that the factors

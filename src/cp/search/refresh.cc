@@ -7,14 +7,12 @@
 
 #include "cp/gate.h"
 #include "cp/outsize.h"
-#include "cp/search/audit.h"
+#include "cp/search/check.h"
+#include "cp/search/debt.h"
 #include "cp/search/expiry.h"
 #include "cp/search/gather.h"
 #include "cp/search/improve.h"
-#include "cp/search/open_miniature.h"
-#include "cp/search/prune.h"
 #include "cp/search/succession.h"
-#include "cp/search/tangle.h"
 #include "cp/search_policy.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
@@ -39,14 +37,6 @@ double bins_worth(const Summary& summary) {
   return one_bin > 0 ? hadamard(grams).sum() / one_bin : 0;
 }
 
-// Whether no component's share of the energy has risen or fallen by more than this factor.
-bool has_kept_shape(const Summary& before, const Summary& now, double factor) {
-  const auto shares = [](const Summary& summary) -> Eigen::ArrayXd {
-    return hadamard(unflattened(summary.grams, summary.ids.size())).diagonal() / summary.energy;
-  };
-  return (shares(now) <= factor * shares(before) && shares(before) <= factor * shares(now)).all();
-}
-
 // The share of a tensor that is new to a distrusted model, which leaves `residual` of its `energy`.
 // Cells that came and rows that were lost both show as less explained than its summary says. After
 // a restart that is little, and the search need not begin again.
@@ -64,234 +54,94 @@ struct Swept {
   Improved found;
 };
 
-// One refresh, from its cheapest kind to its dearest. Methods are collective.
+// One full refresh, or an expiry that needs none. Methods are collective.
 class Refresher {
  public:
-  Refresher(Context context, const Model& frozen, const tensor::Cells& all,
-            const tensor::Cells& recent, uint64_t seed)
-      : context_(context),
-        team_(context.team),
-        frozen_(frozen),
-        summary_(frozen.summary),
-        all_(all),
-        seed_(seed),
-        audit_(context, frozen, all, recent, seed),
-        effort_(effort_for(context.settings, summary_, audit_.pieces())) {}
-  Refresher(const Refresher&) = delete;
-
-  Refreshed run(Report report, absl::FunctionRef<void()> before_sweep) {
-    const auto [is_due, had_decisive] = team_.agree(
-        std::pair(sweep_due(summary_), omits_decisive_pattern(summary_, audit_.watch())));
-    if (!is_due) {
-      if (audit_.probe(bearable(policy_.most_suspected))) return audited();
-    } else if (had_decisive) {
-      audit_.probe(/*most_debt=*/0);  // It only tells the search what is sudden.
-    } else if (probe_for_a_look()) {
-      return looked();
-    }
-    note_sudden();
-    shrink();
-    if (excess_) report(reading(*excess_));
-    if (look()) return looked();
-    if (!had_decisive) note_sudden();
-    before_sweep();
-    return sweep(report);
+  Refresher(Context context, const Model& frozen, const tensor::Cells& all, uint64_t seed)
+      : context_(context), frozen_(frozen), all_(all), seed_(seed) {
+    const bool has_watch = frozen.watch && summary_.accounts.trusted() && !is_doubtful(summary_);
+    std::array<double, 3> sums{static_cast<double>(all.pieces()), has_watch ? 0.0 : 1.0,
+                               all.values() == tensor::Values::kCount ? 1.0 : 0.0};
+    team_.sum(sums);
+    pieces_ = sums[0];
+    if (sums[1] == 0) watch_ = frozen.watch.get();
+    if (sums[2] > 0) values_ = tensor::Values::kCount;
+    effort_ = team_.agree(effort_for(context.settings, summary_, pieces_));
   }
 
-  Refreshed run_in_full(bool expired) {
-    expired_ = expired;
-    shrink();
-    return sweep([](Reading) {});
-  }
+  // If cells have `expired`, the summary still counts them.
+  Refreshed sweep(bool expired);
 
   // Absent unless little has changed since the last sweep, with the cells that expire. If next to
   // nothing has come, the stream has stopped, and the model should be exact.
   std::optional<Refreshed> expire_in_place(const Expired& expired) {
-    const Watch* watch = audit_.watch();
-    if (watch == nullptr) return std::nullopt;
+    if (watch_ == nullptr) return std::nullopt;
     double kept = all_.energy();
     team_.sum({&kept, 1});
+    const Debt debt = this->debt(summary_, *watch_);
     const double gone = 1 - kept / summary_.energy;
-    const double come = changed_since_sweep(*watch) / summary_.energy;
-    if (!team_.agree(watch->slices && is_plain(*watch) && gone <= policy_.most_expiring &&
-                     come >= policy_.least_come * (gone + watch->expired) &&
-                     std::max(come, watch->expired) + gone <= policy_.most_unswept)) {
+    const double come = debt.changed_since_sweep() / summary_.energy;
+    if (!team_.agree(debt.is_plain() && !debt.sweep_pays() && gone <= policy_.most_expiring &&
+                     come >= policy_.least_come * (gone + watch_->expired) &&
+                     std::max(come, watch_->expired) + gone <= policy_.most_unswept)) {
       return std::nullopt;
     }
     std::optional<Model> model = without_expired(
         context_, join(context_, flush(context_, frozen_), frozen_).value_or(frozen_),
         expired.cells(), expired.first_kept);
     if (!model) return std::nullopt;
+
     // No rival gains by the loss of whole bins, but the components lose.
-    Watch next = *watch;
+    Watch next = *watch_;
     next.expired += gone;
-    next.probed = changes_in([&](Key bin) { return bin >= expired.first_kept; }, next.probed);
+    next.held = watch_->held.filter([&](const tensor::Block& block, size_t i) {
+      const int time = watch_->held.modes() - 1;
+      return watch_->held.labels(time)[block.index[time][i]] >= expired.first_kept;
+    });
     model->watch = std::make_shared<const Watch>(std::move(next));
-    Audit audit(context_, *model, all_, expired.recent, seed_);
-    if (!audit.probe(bearable(policy_.most_suspected)) &&
-        !(audit.shrink() && audit.look(bearable(policy_.most_owed)))) {
+    model = with_check(*model, check_model(context_, *model, all_, expired.recent, seed_));
+    if (!team_.agree(model->watch->refresh != Urgency::kPressing && room_used(model->summary) == 0))
       return std::nullopt;
-    }
     if (team_.is_root()) spdlog::debug("{:.3f} of the energy expired with no sweep", gone);
-    model->summary.accounts = audit.accounts();
-    return Refreshed{model, audit.accounts(), std::make_shared<const Watch>(*audit.watch()),
-                     /*is_swept=*/false};
+    return Refreshed{model, model->summary.accounts, model->watch, /*is_swept=*/false};
   }
 
  private:
-  double changed_since_sweep(const Watch& watch) const {
-    return summary_.accounts.now.changed - watch.swept;
+  Debt debt(const Summary& summary, const Watch& watch) const {
+    return {context_.settings, summary, watch, values_};
   }
 
-  double weakest() const {
-    return losses(unflattened(summary_.grams, summary_.ids.size())).front();
-  }
-
-  bool omits_decisive_pattern(const Summary& summary, const Watch* watch) const {
-    return watch != nullptr && !watch->rivals.empty() &&
-           context_.settings.search->is_decisive(watch->rivals[0], allowance(summary),
-                                                 mean_energy(summary));
-  }
-
-  void note_sudden() {
-    const Watch* watch = audit_.watch();
-    if (watch == nullptr) return;
-    effort_.sudden = best_unsearched(*watch);
-  }
-
-  bool is_calm(const Summary& summary, double pace) const {
-    return pace * summary.accounts.sweep_after < policy_.worth_sweeping * allowance(summary);
-  }
-
-  double bearable(double debt) const {
-    const Watch* watch = audit_.watch();
-    return watch != nullptr && watch->slices && is_calm(summary_, watch->pace)
-               ? debt + policy_.more_if_calm
-               : debt;
-  }
-
-  // Whether the model is of a kind that changes slowly, and whose fit is easy to carry forward.
-  bool is_plain(const Watch& watch) const {
-    return fit(summary_) >= context_.settings.search->very_poor_fit &&
-           fit(summary_) <= policy_.highest_plain_fit && !has_ride() && !sweep_pays(watch) &&
-           is_calm(summary_, watch.pace);
-  }
-
-  bool has_ride() const { return holds_a_ride(unflattened(summary_.grams, summary_.ids.size())); }
-
-  // ALS can fit a new pattern with a spare member of a family that cancels, and give up nothing. So
-  // a look, which weighs finds against the weakest component, cannot vouch for such a model. It is
-  // swept unless it has stopped changing, and then for any find that leads the weakest at all.
-  bool sweep_pays(const Watch& watch) const {
-    const double worth =
-        has_ride() ? context_.settings.search->effort.still : policy_.worth_sweeping;
-    const double changed = changed_since_sweep(watch);
-    return changed + summary_.accounts.sweep_after / 2 > policy_.most_unswept * summary_.energy ||
-           watch.pace * changed > worth * allowance(summary_);
-  }
-
-  // Ends the refresh with the model as it is.
-  Refreshed audited() const {
-    return {std::nullopt, audit_.accounts(), std::make_shared<const Watch>(*audit_.watch())};
-  }
-
-  Refreshed looked() const {
-    Refreshed result = audited();
-    result.accounts.swept.changed = summary_.accounts.now.changed;
-    return result;
-  }
-
-  // Where the model has kept its shape, a look would find in the closed time bins what the last one
-  // did. So a thorough probe can take its place, unless the open bins may hold a campaign. Returns
-  // whether one has.
-  bool probe_for_a_look() {
-    const Watch* watch = audit_.watch();
-    if (watch == nullptr || !watch->open_miniature) return false;
-    if (!team_.agree(is_plain(*watch) && !is_uncertain(summary_) &&
-                     has_kept_shape(watch->base.summary, summary_, policy_.most_reshaped))) {
-      return false;
-    }
-    return audit_.probe(bearable(policy_.most_suspected), /*thorough=*/true) &&
-           watch->open_miniature &&
-           team_.agree(watch->open && watch->open->rival < policy_.campaign * weakest());
-  }
-
-  // Makes the miniature, and measures the model on it.
-  void shrink() {
-    if (team_.agree(effort_.small)) return;
-    const bool is_reliable = audit_.shrink();
-    if (!miniature_) return;
-    slices_ = miniature_->slices();
-    open_ = std::make_shared<const OpenMiniature>(*miniature_);
-    if (!is_reliable) return;
-    const Excess excess = estimate_excess(*miniature_, frozen_);
-    const double doubt =
-        fit(residual_energy(summary_) - 2 * excess.doubt, summary_.energy) - fit(summary_);
-    if (team_.agree(doubt < policy_.nearly_sure)) excess_ = excess;
-  }
-
-  Reading reading(Excess excess) const {
-    const double inner =
-        hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() + excess.value;
-    return {inner - summary_.inner, summary_.accounts.now.drift - excess.doubt};
-  }
-
-  // Returns whether a look shows that no sweep is needed.
-  bool look() {
-    const Watch* watch = audit_.watch();
-    if (!excess_ || watch == nullptr || team_.agree(sweep_pays(*watch))) return false;
-    if (!audit_.look(bearable(policy_.most_owed))) return false;
-    const double weakest = this->weakest();
-    const double bar =
-        std::max(kClearLead * weakest, weakest + policy_.least_lead * summary_.energy);
-    if (team_.is_root())
-      spdlog::debug("its best find has {:.2f} of the weakest component",
-                    audit_.best_find() / weakest);
-    return team_.agree(audit_.best_find() <= (has_ride() ? weakest : bar));
-  }
-
-  Refreshed sweep(Report report);
-  Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, Report report);
-  void appraise(const Als& als, Factors& incumbent, Report report);
-  void settle(Summary& summary, const Watch& watch) const;
+  void weigh_changes();
+  Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, bool expired);
+  void settle(Summary& summary, Watch& watch) const;
 
   const Context context_;
-  const AuditPolicy& policy_ = context_.settings.search->audit;
-  Team& team_;
   const Model& frozen_;
-  const Summary& summary_;
   const tensor::Cells& all_;
   const uint64_t seed_;
-  Audit audit_;
+  const CheckPolicy& policy_ = context_.settings.search->check;
+  Team& team_ = context_.team;
+  const Summary& summary_ = frozen_.summary;
+
+  double pieces_ = 0;             // Of the whole team's cells.
+  const Watch* watch_ = nullptr;  // Null on every member if some member has none.
+  tensor::Values values_ = tensor::Values::kLog1p;
   Effort effort_;
-  bool expired_ = false;  // The summary counts cells that are gone.
-  std::optional<Miniature>& miniature_ = audit_.miniature();
-  std::shared_ptr<const SliceEnergies> slices_;  // Of all cells, if there is a miniature.
-  std::shared_ptr<const OpenMiniature> open_;    // With the labels of that miniature.
-  std::optional<Excess> excess_;                 // If the miniature gave a good estimate.
 };
 
-// Measures the incumbent, in the pass over the cells that solves its time mode.
-void Refresher::appraise(const Als& als, Factors& incumbent, Report report) {
-  const bool measured = als.measure_if_close(incumbent, fit(summary_));
-  const double measured_residual = als.residual_energy(incumbent);
-  const double model_energy = hadamard(incumbent.grams).sum();
-  const double gain = als.solve_time(incumbent);
-  const double residual = measured ? measured_residual : als.residual_energy(incumbent) + gain;
-  if (!summary_.accounts.trusted()) {
-    if (!is_inherited(summary_))
-      effort_.growth = growth_of_distrusted(summary_, als.energy(), residual);
-  } else if (!expired_) {
-    // The incumbent lacks the faint rows. Those are least-squares rows, so they explain their own
-    // energy.
-    const double faint =
-        hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() - model_energy;
-    report({(residual_energy(summary_) - (residual - faint)) / 2, summary_.accounts.now.drift});
-  }
+// Where the model left out a decisive pattern before, the search's own finds may be old ones. Then
+// only the size of the changes tells what they may have brought.
+void Refresher::weigh_changes() {
+  const Debt debt = this->debt(summary_, *watch_);
+  effort_.growth = std::max(effort_.growth, debt.changed_since_sweep() / summary_.energy);
+  effort_.unchecked = summary_.accounts.now.changed - watch_->figures.checked_through().changed;
+  effort_.sudden =
+      std::max(debt.best_unsearched(), debt.omits_decisive_pattern() ? effort_.unchecked : 0);
+  effort_.is_barren = debt.unlisted().has_value();
 }
 
 Swept Refresher::search_all(Context context, const Model& frozen, const tensor::Cells& all,
-                            Report report) {
+                            bool expired) {
   Als als(context, all);
   const auto pack = [&](const Factors& factors) {
     std::vector<PackedRows> rows(context.settings.modes);
@@ -304,12 +154,15 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
       frozen.shown ? pack(als.warm_start(*frozen.shown)) : std::vector<PackedRows>();
   Factors incumbent = als.warm_start(frozen);
   if (!frozen.shown) start = pack(incumbent);
-  if (!miniature_) {
-    als.solve_time(incumbent);
-  } else if (!excess_) {
-    appraise(als, incumbent, report);
+  // Rounds keep the time mode of a large tensor well enough to start a sweep with.
+  const bool is_trusted = summary_.accounts.trusted();
+  if (!is_trusted || pieces_ < context.settings.search->large_cells) {
+    const double gain = als.solve_time(incumbent);
+    if (!is_trusted && !is_inherited(summary_) && pieces_ >= context.settings.search->large_cells)
+      effort_.growth =
+          growth_of_distrusted(summary_, als.energy(), als.residual_energy(incumbent) + gain);
   }
-  if (expired_ && als.energy() > 0)
+  if (expired && als.energy() > 0)
     effort_.growth = std::min(effort_.growth + std::abs(summary_.energy / als.energy() - 1), 1.0);
   Improved found = improve(als, incumbent, effort_, seed_);
   als.complete(incumbent);
@@ -320,7 +173,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
 }
 
 // Opens the gate on a model that was just swept.
-void Refresher::settle(Summary& summary, const Watch& watch) const {
+void Refresher::settle(Summary& summary, Watch& watch) const {
   const double bins = effort_.small ? 0 : bins_worth(summary);
   Accounts& accounts = summary.accounts;
   // The better the fit, the more a given error in the residual's energy moves it. Near 1 most of
@@ -329,89 +182,73 @@ void Refresher::settle(Summary& summary, const Watch& watch) const {
   const double leeway = std::min(2 * misfit, 1.0) * std::clamp(4 * misfit, 0.125, 1.0);
   const double growth = policy_.least_growth + policy_.growth_per_bin * bins * bins;
   accounts.sweep_after = leeway * std::min(growth, policy_.most_growth) * summary.energy;
-  const bool calm = miniature_ && is_calm(summary, watch.pace);
+  const bool calm = debt(summary, watch).is_calm();
   if (calm)
     accounts.sweep_after =
         std::min(accounts.sweep_after, policy_.most_growth_for_looks * summary.energy);
   if (bins < (calm ? policy_.mature_calm_bins : policy_.mature_bins)) summary.usual_bin.clear();
   reopen_books(summary);
-  accounts = cleared(context_.settings, summary, watch, {}, 0);
+  watch.figures.looked = accounts.now;
+  watch.figures.swept = accounts.now.changed;
+  accounts = debt(summary, watch).cleared(0);
 }
 
-Refreshed Refresher::sweep(Report report) {
-  const Watch* last = audit_.watch();
-  std::optional<double> found_since;
-  if (last != nullptr) {
-    effort_.growth = std::max(effort_.growth, changed_since_sweep(*last) / summary_.energy);
-    const double unprobed = summary_.accounts.now.changed - checked_through(*last).changed;
-    effort_.sudden = std::max(effort_.sudden, unprobed);
-    found_since = unlisted(context_.settings, summary_, *last);
-    effort_.is_barren = found_since.has_value();
-  }
+Refreshed Refresher::sweep(bool expired) {
+  if (watch_ != nullptr) weigh_changes();
   Swept swept{empty_model(context_.settings)};
   Model frozen = frozen_;
   frozen.shown = shown_on_all(context_, frozen_);
-  if (!miniature_ && should_gather(context_, audit_.pieces(), all_)) {
+  if (should_gather(context_, pieces_, all_)) {
     on_root(
         context_, frozen, all_,
         [&](Context solo, const Model& model, const auto& cells) {
-          swept = search_all(solo, model, cells, report);
+          swept = search_all(solo, model, cells, expired);
         },
         /*with_shown=*/frozen.shown != nullptr);
     swept.model.rows = factors::redeal(team_, swept.model.rows, context_.placement);
   } else {
-    swept = search_all(context_, frozen, all_, report);
+    swept = search_all(context_, frozen, all_, expired);
   }
 
   Summary& summary = swept.model.summary;
-  Watch watch{.open_miniature = open_,
-              .slices = slices_,
-              .rivals = std::move(swept.found.rivals),
-              .holes = std::move(swept.found.holes),
-              .futile = swept.found.futile,
-              .unlisted = found_since};
-  if (const std::optional<bool> is_barren = swept.found.is_barren)
-    watch.unlisted = *is_barren ? std::optional(0.0) : std::nullopt;
-  if (last != nullptr) {
+  Improved& found = swept.found;
+  Watch watch{.figures = {.rivals = std::move(found.rivals), .holes = std::move(found.holes)},
+              .futile = found.futile};
+  if (watch_ != nullptr) {
+    const Debt before = debt(summary_, *watch_);
+    watch.unlisted = before.unlisted();
     // ALS gains something however little is new. Cells that expired are a change too.
-    const double changed = std::max(changed_since_sweep(*last), summary_.accounts.sweep_after) +
+    const double changed = std::max(before.changed_since_sweep(), summary_.accounts.sweep_after) +
                            std::abs(summary_.energy - summary.energy);
     // A component that takes the place of an expired one says nothing about the time before.
-    const double gain = expired_ && summary.next_id != summary_.next_id ? 0 : swept.found.gain;
-    watch.pace = std::max(gain / changed, policy_.pace_kept * last->pace);
+    const double gain = expired && summary.next_id != summary_.next_id ? 0 : found.gain;
+    watch.figures.pace = std::max(gain / changed, policy_.pace_kept * watch_->figures.pace);
   }
+  if (found.is_barren) watch.unlisted = *found.is_barren ? std::optional(0.0) : std::nullopt;
   if (team_.is_root()) settle(summary, watch);
-  summary = team_.agree(summary);
+  std::tie(summary, watch.figures) = team_.agree(std::pair(summary, watch.figures));
   expect_shape(summary, context_.settings);
-  watch.swept = summary.accounts.now.changed;
-  // Probes of whole bins would take an old decisive pattern for a new one.
-  if (team_.agree(fineness_for(summary) > policy_.much_finer * audit_.fineness() ||
-                  omits_decisive_pattern(summary, &watch)))
-    watch.open_miniature = nullptr;
-  std::tie(watch.rivals, watch.holes) = team_.agree(std::pair(watch.rivals, watch.holes));
-  watch.pace = team_.agree(watch.pace);
+
   swept.model = ready_for_rounds(context_, swept.model, frozen_, all_);
   if (effort_.small) return {swept.model, summary.accounts};
   watch.base = {summary, swept.model.rows};
+  watch.shares = shares_of(summary);
   return {swept.model, summary.accounts, std::make_shared<Watch>(std::move(watch))};
 }
 
 // Runs a refresh at a scale at which the kernels see every value as it is.
-Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& all,
-                   const tensor::Cells& recent, uint64_t seed,
-                   absl::FunctionRef<Refreshed(Refresher&)> run) {
+Refreshed sweep_at_scale(Context context, const Model& frozen, const tensor::Cells& all,
+                         uint64_t seed, bool expired) {
   double energy = all.energy();
   context.team.sum({&energy, 1});
   if (is_outsize(energy)) {
-    const Model model = magnified(*Refresher(context, shrunk(frozen), shrunk(all), {}, seed)
-                                       .run_in_full(/*expired=*/false)
-                                       .model);
+    const Model model = magnified(
+        *Refresher(context, shrunk(frozen), shrunk(all), seed).sweep(/*expired=*/false).model);
     return {model, model.summary.accounts};
   }
   // Once the outsize cells are gone, the rows are still a start, at any scale.
   const Model start = is_magnified(frozen.summary) ? shrunk(frozen) : frozen;
-  Refresher refresher(context, start, all, recent, seed);
-  return run(refresher);
+  return Refresher(context, start, all, seed).sweep(expired);
 }
 
 }  // namespace
@@ -419,31 +256,32 @@ Refreshed at_scale(Context context, const Model& frozen, const tensor::Cells& al
 Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
                   const tensor::Cells& recent, uint64_t seed, Report report,
                   absl::FunctionRef<void()> before_sweep) {
-  return at_scale(context, frozen, all, recent, seed,
-                  [&](Refresher& it) { return it.run(report, before_sweep); });
+  const Checked checked = check_model(context, frozen, all, recent, seed);
+  if (checked.reading) report(*checked.reading);
+  const Model model = with_check(frozen, checked);
+  if (context.team.agree(checked.watch && checked.watch->refresh == Urgency::kNone &&
+                         need(model.summary) == Need::kNothing)) {
+    return {std::nullopt, checked.accounts, checked.watch};
+  }
+  before_sweep();
+  return full_refresh(context, model, all, seed);
 }
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
                        uint64_t seed) {
-  return at_scale(context, frozen, all, {}, seed,
-                  [](Refresher& it) { return it.run_in_full(/*expired=*/false); });
+  return sweep_at_scale(context, frozen, all, seed, /*expired=*/false);
 }
 
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
                                const Expired& expired, uint64_t seed) {
-  if (auto done = Refresher(context, frozen, kept, {}, seed).expire_in_place(expired)) return *done;
+  if (auto done = Refresher(context, frozen, kept, seed).expire_in_place(expired)) return *done;
   frozen.rows = frozen.rows.without_before(context.settings.modes - 1, expired.first_kept);
-  return at_scale(context, frozen, kept, {}, seed,
-                  [](Refresher& it) { return it.run_in_full(/*expired=*/true); });
+  return sweep_at_scale(context, frozen, kept, seed, /*expired=*/true);
 }
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
                const tensor::Cells& changes_since_frozen) {
-  if (!refreshed.model) {
-    Model model = live;
-    model.summary.accounts.swept.changed = refreshed.accounts.swept.changed;
-    return with_audit(std::move(model), refreshed.accounts, refreshed.watch);
-  }
+  if (!refreshed.model) return with_check(live, {refreshed.accounts, refreshed.watch});
   Model model = *refreshed.model;
   model.rows = factors::redeal(context.team, model.rows, context.placement);
   model.patience = live.patience;

@@ -351,7 +351,7 @@ TEST_P(ProbeTest, ReadsAllCellsIfRecentOnesAreMissing) {
   replay.members().back().recent.clear();
   refresh_now(replay);
   EXPECT_EQ(replay.costs().probes.calls, 0);
-  EXPECT_TRUE(replay.summary().exact);
+  EXPECT_EQ(replay.costs().looks.calls, 1);
 }
 
 TEST(Refresh, WorksWithThreeModesAndWithFive) {

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "cp/solve/row_ops.h"
-#include "cp/solve/sums.h"
 
 namespace tidecp::cp {
 namespace {
@@ -43,19 +42,18 @@ void broaden(Matrix& rows, std::span<const Key> keys, std::span<const Seed> seed
 // A scout is found only where a label was kept, so that label says nothing about those left out.
 // Else one host's beacon would count for as many as its labels' weights, and displace real
 // components. Each column loses its variance over its mean: the extra weight of a typical label.
-void discount_luck(Team& team, const Weights& weights, Scouts& scouts) {
+void discount_luck(const Weights& weights, Scouts& scouts) {
   const Eigen::Index count = scouts.grams[0].cols();
   Small variances = Small::Zero(count, weights.size());
   for (size_t mode = 0; mode < weights.size(); ++mode) {
-    const Matrix& weighted = scouts.rows.own[mode];
-    for (size_t i = 0; i < weighted.rows(); ++i) {
+    const Matrix& rows = scouts.rows.own[mode];
+    for (size_t i = 0; i < rows.rows(); ++i) {
       const double weight = weights[mode][i];
       if (weight <= 1) continue;
-      const auto row = Eigen::ArrayXf::Map(weighted.row(i).data(), count).cast<double>();
-      variances.col(mode).array() += (1 - 1 / weight) * (row.square() / weight).square();
+      const auto row = Eigen::ArrayXf::Map(rows.row(i).data(), count).cast<double>();
+      variances.col(mode).array() += (1 - 1 / weight) * row.square().square();
     }
   }
-  sum_over(team, {&variances});
   for (size_t mode = 0; mode < weights.size(); ++mode) {
     const Small& gram = scouts.grams[mode];
     const Eigen::ArrayXd luck = variances.col(mode).array() * inverse_norms(gram).array().pow(4);
@@ -107,9 +105,9 @@ PerMode Scouts::choice(size_t count) const {
   return picks;
 }
 
-Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained,
-                   std::span<const Seed> seeds, int passes, double mean_energy,
-                   const Weights& weights, size_t broad) {
+Scouts send_scouts(const Residual& residual, std::span<const Seed> seeds, double mean_energy,
+                   size_t broad) {
+  const auto& [layout, explained, weights] = residual;
   if (seeds.empty()) return {};
   broad = std::min(broad, seeds.size());
   std::vector<Seed> all(seeds.begin(), seeds.end());
@@ -129,16 +127,12 @@ Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& expla
   Scouts scouts{std::move(start), PerMode(modes, square * Small::Identity(count, count))};
   PerMode& shared = scouts.shared;
   shared.resize(modes);
-  std::vector<Small*> sums;
   for (int mode = 0; mode < modes; ++mode) {
     shared[mode] = tensor::cross(explained.own[mode], scouts.rows.own[mode]);
-    sums.push_back(&shared[mode]);
   }
-  layout.share(scouts.rows);
-  sum_over(layout.team(), sums);
 
   // A scout starts in its seed's time bin, so time comes last.
-  for (int pass = 0; pass < passes; ++pass) {
+  for (int pass = 0; pass < modes + modes / 2; ++pass) {
     const int mode = pass % modes;
     // S_n = (MTTKRP_n(X; S) - M_n (* M_k'S_k)) / diag(* S_k'S_k)
     const Small normal = hadamard(scouts.grams, mode);
@@ -146,19 +140,13 @@ Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& expla
     layout.mttkrp(scouts.rows, mode, own);
     tensor::multiply_add(explained.own[mode], -hadamard(shared, mode), own);
     scale_columns(own, inverse_diagonal(normal));
-    if (kind == factors::Kind::kNonnegative) drop_negative(own);
     sparsify(own, normal.diagonal(), unit);
-    scouts.grams[mode] = weights.empty() ? tensor::gram(own) : weigh(own, weights[mode]);
-    layout.share(scouts.rows, mode);
+    scouts.grams[mode] = tensor::gram(own);
 
     shared[mode] = tensor::cross(explained.own[mode], own);
-    sum_over(layout.team(), {&scouts.grams[mode], &shared[mode]});
   }
-  if (!weights.empty()) discount_luck(layout.team(), weights, scouts);
-  scouts.finds = layout.team().agree(distinct(scouts.grams, 1e-6 * unit, broad));
-  for (const Scouts::Find& find : scouts.finds) {
-    if (find.column >= count) throw Error(Code::kCorrupt, "there is no such scout");
-  }
+  if (!weights.empty()) discount_luck(weights, scouts);
+  scouts.finds = distinct(scouts.grams, 1e-6 * unit, broad);
   return scouts;
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cp/algebra.h"
-#include "cp/search/miniature.h"
 #include "cp/search/seeds.h"
 
 namespace tidecp::cp {
@@ -19,21 +18,18 @@ struct Scouts {
   Shards rows;
   PerMode grams;            // S'S
   PerMode shared;           // M'S, with M what is explained.
-  std::vector<Find> finds;  // The distinct ones, strongest first. The same on every member.
+  std::vector<Find> finds;  // The distinct ones, strongest first.
 
   std::vector<double> energies() const;  // Of the finds.
 
-  // Multiplies each scout's column in one mode by its factor. The copies of the rows stay.
+  // Multiplies each scout's column in one mode by its factor.
   void scale(int mode, const Eigen::VectorXd& factors);
 
   // Per mode, the matrix that picks out the columns of the first `count` finds, balanced.
   PerMode choice(size_t count) const;
 };
 
-// A sweep and a half finds nearly all that two do.
-inline int quick_passes(int modes) { return modes + modes / 2; }
-
-// What a find lacks to take the place of a component. Those passes may leave it a tenth too weak.
+// What a find lacks to take the place of a component. A scout may leave it a tenth too weak.
 inline double gap(double find, double component) { return std::max(component - 1.1 * find, 0.0); }
 
 // From one cell, a scout climbs to the block that holds the cell, even if that is one of many that
@@ -47,11 +43,9 @@ struct Party {
 };
 
 // Starts a scout at each seed, and `broad` more at the first ones, and solves their modes in turn,
-// `passes` times in all, against the layout's cells less `explained`, of which only the owners'
-// rows are read. `mean_energy` is that of the tensor's cells. With `weights`, all products are
-// weighted, and so are the rows returned. Collective.
-Scouts send_scouts(factors::Kind kind, const Layout& layout, const Shards& explained,
-                   std::span<const Seed> seeds, int passes, double mean_energy,
-                   const Weights& weights = {}, size_t broad = 0);
+// for a sweep and a half: that finds nearly all that two do. `mean_energy` is that of the tensor's
+// cells. In a core, each find is lessened by its luck. For a team of one.
+Scouts send_scouts(const Residual& residual, std::span<const Seed> seeds, double mean_energy,
+                   size_t broad = 0);
 
 }  // namespace tidecp::cp

@@ -23,10 +23,6 @@ constexpr double kRival = 0.8;
 // A faint contest is won if, in the order of their worth, some component has this many times more.
 constexpr double kFaintLead = 1.1;
 
-// A community that rivals the weakest component then has several cells in the sample for each of
-// its hosts, which tells it from the hundreds that do not.
-constexpr double kSampleCells = 200'000;
-
 // The most sweeps of a challenger: one that scouts have made, one that comes of chance, and one
 // whose components cancel, since ALS only creeps there.
 constexpr int kFewSweeps = 2;
@@ -65,13 +61,8 @@ size_t scout_count(int rank, tensor::Values values) {
 // A pass over the cells costs little more for twice as many.
 size_t search_scouts(int rank, tensor::Values values) { return 2 * scout_count(rank, values); }
 
-tensor::Cells search_sample(const Layout& layout, uint64_t seed) {
-  return seed_sample(layout, kSampleCells, seed);
-}
-
 Shards positive_part(Shards rows) {
-  SoloTeam team;
-  const Small flips = positive_flips(team, rows);
+  const Small flips = positive_flips(rows);
   for (size_t mode = 0; mode < rows.own.size(); ++mode) {
     scale_columns(rows.own[mode], flips.col(mode));
     drop_negative(rows.own[mode]);
@@ -79,11 +70,12 @@ Shards positive_part(Shards rows) {
   return rows;
 }
 
-Search::Search(const Als& als, Factors start, uint64_t seed)
+Search::Search(const Als& als, Factors start, uint64_t seed, Weights weights)
     : als_(als),
       best_(std::move(start)),
       seed_(mix(seed)),
-      sample_(search_sample(als.layout(), seed)) {}
+      weights_(std::move(weights)),
+      sample_(seed_sample(als.layout(), kSampleCells, seed)) {}
 
 Search Search::fork(uint64_t seed) const {
   Search other = *this;
@@ -119,21 +111,20 @@ double Search::judge(Factors challenger, int most_sweeps, double least_gain) {
   als_.accelerate(challenger, most_sweeps, kTolerance);
   const double gain = als_.cost(best_) - als_.cost(challenger);
   if (!(gain > least_gain + kNegligible * als_.energy())) return 0;
+  if (gain > kIdleGain * allowance()) outdated_finds_ = finds_.size();
   best_ = std::move(challenger);
   return gain;
 }
 
 // The scouts of a nonnegative model have both signs too. See negative.h.
 Scouts Search::scout(Seeds kind) {
-  const Layout& layout = als_.layout();
   const Party party(search_scouts(best_.width(), als_.values()));
   const std::vector<Seed> seeds =
-      kind == Seeds::kFine ? draw_fine_seeds(layout, sample_, best_.rows, party.seeds, ++seed_)
-                           : draw_seeds(layout, sample_, best_.rows, party.seeds, ++seed_, tried_);
+      kind == Seeds::kFine ? draw_fine_seeds(residual(), sample_, party.seeds, ++seed_)
+                           : draw_seeds(residual(), sample_, party.seeds, ++seed_, tried_);
   if (kind == Seeds::kUsual) tried_.insert(tried_.end(), seeds.begin(), seeds.end());
-  Scouts scouts = send_scouts(factors::Kind::kSigned, layout, best_.rows, seeds,
-                              quick_passes(layout.modes()), als_.mean_energy(), {}, party.broad);
-  if (als_.settings().nonnegative()) discount_negative(layout.team(), scouts, 0);
+  Scouts scouts = send_scouts(residual(), seeds, als_.mean_energy(), party.broad);
+  if (als_.settings().nonnegative()) discount_negative(scouts, 0);
   std::ranges::copy(scouts.energies(), std::back_inserter(finds_));
   return scouts;
 }
@@ -172,7 +163,7 @@ double Search::grow(int most_idle) {
 
 double Search::try_folds() {
   const Standing model{als_.settings(), best_.grams, als_.energy(), als_.mean_energy()};
-  const auto [scouts, is_barren] = scout_crossings(model, {als_.layout(), best_.rows, {}, ++seed_});
+  const auto [scouts, is_barren] = scout_crossings(model, residual(), ++seed_);
   is_barren_ = is_barren;
   const auto folded =
       fold(best_.grams, scouts, allowance(), Widths::up_to(kLargestFold, als_.settings()));
@@ -251,7 +242,7 @@ Shards Search::without(std::span<const size_t> components) const {
 Factors Search::regrown(Shards rows) {
   Factors start = als_.factors(std::move(rows));
   als_.sweep(start);
-  Search other(als_, std::move(start), ++seed_);
+  Search other(als_, std::move(start), ++seed_, weights_);
   other.grow(1);
   als_.accelerate(other.best_, kSomeSweeps, kTolerance);
   return std::move(other.best_);
@@ -259,11 +250,11 @@ Factors Search::regrown(Shards rows) {
 
 // A model that holds a ride first gives it up, since no scout leads out of one.
 double Search::try_ride() {
-  Search rider(als_, best_, ++seed_);
+  Search rider(als_, best_, ++seed_, weights_);
   if (holds_a_ride(best_.grams)) rider.best_ = regrown(times(best_.rows, untangle(best_.grams)));
   if (const std::optional<Ride> ride = ride_on(rider.best_.grams, ++seed_)) {
     Shards rows = rider.best_.rows;
-    const size_t label = draw_label(als_.layout(), rows, ride->mode, seed_);
+    const size_t label = draw_label(rider.residual(), ride->mode, seed_);
     for (size_t r = 0; r < ride->row.size(); ++r) rows.own[ride->mode](label, r) += ride->row[r];
     rider.judge(als_.factors(std::move(rows)), kManySweeps, kClearWin * allowance());
   }

@@ -23,8 +23,10 @@ inline constexpr double kClearWin = 0.1;
 size_t scout_count(int rank, tensor::Values values);
 size_t search_scouts(int rank, tensor::Values values);
 
-// The cells among which a search draws its seeds. Collective.
-tensor::Cells search_sample(const Layout& layout, uint64_t seed);
+// Seeds are drawn among so many cells.
+// A community that rivals the weakest component then has several cells in the sample for each of
+// its hosts, which tells it from the hundreds that do not.
+inline constexpr double kSampleCells = 200'000;
 
 // The same with columns of the signs that make each component as positive as it can be, and with
 // zeros for what is still negative.
@@ -33,11 +35,13 @@ Shards positive_part(Shards rows);
 class Search {
  public:
   // Borrows `als`, whose team is of one. `start` has a row for every label, and is swept or zero.
-  Search(const Als& als, Factors start, uint64_t seed);
+  // `weights` are those of a core.
+  Search(const Als& als, Factors start, uint64_t seed, Weights weights = {});
 
   Search fork(uint64_t seed) const;  // A copy that draws other numbers.
 
   const Als& als() const { return als_; }
+  Residual residual() const { return {als_.layout(), best_.rows, weights_}; }
   Factors& best() { return best_; }
   double weakest() const;    // What the best model would lose with one component less.
   double allowance() const;  // The gate's, for that model.
@@ -72,6 +76,8 @@ class Search {
   Scouts scout(Seeds seeds);
   const std::vector<double>& finds() const { return finds_; }  // The energies of all so far.
 
+  // Those since the model last gained much, which may have taken some in.
+  std::span<const double> last_finds() const { return std::span(finds_).subspan(outdated_finds_); }
   double best_left_out() const;  // The strongest of those that has no component.
 
  private:
@@ -86,9 +92,11 @@ class Search {
   const Als& als_;
   Factors best_;
   uint64_t seed_;
+  Weights weights_;
   tensor::Cells sample_;
   std::vector<Seed> tried_;
   std::vector<double> finds_;
+  size_t outdated_finds_ = 0;
   std::optional<bool> is_barren_;
 };
 

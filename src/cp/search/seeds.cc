@@ -23,12 +23,14 @@ constexpr std::array kHostModes{0, 1};
 // cells would get no seed. That adds at most one part in as many to the sample.
 constexpr double kLargeCell = 16;
 
-// Of the sieve for long fibers: the most sums that it holds, the cells that pass on each member,
-// and what the usual missed cell and the largest add to a sum.
+// Of the sieve for long fibers: the most sums that it holds, the cells that pass, and what
+// the usual missed cell and the largest add to a sum.
 constexpr size_t kMostFiberSums = 1 << 22;
 constexpr double kSiftedCells = 50'000;
 constexpr double kUsualCount = 16;
 constexpr double kMostCount = 1 << 16;
+
+constexpr float kMostLuck = 1e4;  // As a factor. More would be lost in rounding.
 
 struct Missed {
   std::array<tensor::Index, kMaxModes> index;
@@ -38,6 +40,7 @@ struct Missed {
   // The same if the model has nothing at the cell, and far less if it has. The cells of a block
   // that is in the model are all underestimated too, since the block's zeros pull the model down.
   double unknown;
+  float luck;  // The share of those energies that comes of its labels' weights in a core.
 };
 
 // A sample has the same size on the smallest node, so whatever grows with it must be able to spill.
@@ -45,11 +48,7 @@ using MissedCells = tensor::Buffer<Missed>;
 using Odds = tensor::Buffer<double>;  // For each missed cell, in proportion to its chance.
 
 // A draw is a race: each cell finishes after a random time that is divided by its odds.
-struct Candidate {
-  double time;
-  Seed cell;
-};
-using Race = std::vector<Candidate>;
+using Race = std::vector<Seed>;
 
 struct Draw {
   double share;  // Of the seeds.
@@ -81,18 +80,24 @@ double unknown_of(double value, double predicted) {
   return residual * residual * share * share;
 }
 
-MissedCells missed_cells(const tensor::Cells& sample, tensor::Factors explained) {
+MissedCells missed_cells(const tensor::Cells& sample, const Residual& among) {
+  const Weights& weights = among.weights;
   std::vector<MissedCells> by_slot(thread_count());
   for (auto& part : by_slot) part.reserve(sample.pieces() / by_slot.size());
-  tensor::predict(sample, explained, [&](const tensor::Block& block, auto predicted, int slot) {
-    for (size_t i = 0; i < block.size; ++i) {
-      const double residual = block.value[i] - predicted[i];
-      if (residual * block.value[i] <= 0) continue;
-      Missed& cell = by_slot[slot].emplace_back(located(block, i, sample.modes()));
-      cell.energy = residual * residual;
-      cell.unknown = unknown_of(block.value[i], predicted[i]);
-    }
-  });
+  tensor::predict(sample, among.explained.owned(),
+                  [&](const tensor::Block& block, auto predicted, int slot) {
+                    for (size_t i = 0; i < block.size; ++i) {
+                      const double residual = block.value[i] - predicted[i];
+                      if (residual * block.value[i] <= 0) continue;
+                      Missed& cell = by_slot[slot].emplace_back(located(block, i, sample.modes()));
+                      cell.energy = residual * residual;
+                      cell.unknown = unknown_of(block.value[i], predicted[i]);
+                      float weight = 1;
+                      for (size_t mode = 0; mode < weights.size(); ++mode)
+                        weight *= weights[mode][cell.index[mode]];
+                      cell.luck = 1 - 1 / std::min(weight, kMostLuck);
+                    }
+                  });
   MissedCells cells;
   cells.reserve(sample.pieces());
   for (MissedCells& part : by_slot) {
@@ -160,15 +165,14 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   const int modes = all.modes();
   FiberSums sums(all, seed);
   const double per_energy = kUsualCount / mean;
-  tensor::predict(
-      all, layout.for_cells(explained, all), [&](const auto& block, auto predicted, int) {
-        for (size_t i = 0; i < block.size; ++i) {
-          sums.read_ahead(block, i);
-          const uint32_t count =
-              std::min(kMostCount, per_energy * unknown_of(block.value[i], predicted[i]) + 0.5);
-          if (count > 0) sums.add(sums.places(block, i), count);
-        }
-      });
+  tensor::predict(all, explained.owned(), [&](const auto& block, auto predicted, int) {
+    for (size_t i = 0; i < block.size; ++i) {
+      sums.read_ahead(block, i);
+      const uint32_t count =
+          std::min(kMostCount, per_energy * unknown_of(block.value[i], predicted[i]) + 0.5);
+      if (count > 0) sums.add(sums.places(block, i), count);
+    }
+  });
   using Scores = std::array<double, 2>;
   const auto score = [&](const tensor::Block& block, size_t i) {
     const double own = std::max(per_energy * block.value[i] * block.value[i], kUsualCount);
@@ -207,7 +211,8 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
 }
 
 // For each cell, the sum of `amounts` over the cells that differ from it only in the `free` modes.
-// Groups whose hashes collide are summed together.
+// Groups whose hashes collide are summed together. A cell is no evidence for its own pattern beyond
+// its true size, or the lone cells of a core would outbid real patterns.
 Odds sums_along(const MissedCells& cells, const std::vector<int>& free, const Odds& amounts) {
   tensor::Buffer<double> groups(std::bit_ceil(4 * cells.size()), 0);
   tensor::Buffer<uint32_t> places(cells.size());
@@ -218,7 +223,8 @@ Odds sums_along(const MissedCells& cells, const std::vector<int>& free, const Od
     groups[places[i]] += amounts[i];
   }
   Odds sums(cells.size());
-  for (size_t i = 0; i < cells.size(); ++i) sums[i] = groups[places[i]];
+  for (size_t i = 0; i < cells.size(); ++i)
+    sums[i] = groups[places[i]] - cells[i].luck * amounts[i];
   return sums;
 }
 
@@ -282,8 +288,8 @@ Odds by_host(const MissedCells& cells, const Odds& unknown, int modes) {
   return odds;
 }
 
-// Finds the time bins that are still filling, however their fibers are split among members: by the
-// missed energy of an average cell of the bin, to the fourth power.
+// Finds the time bins that are still filling: by the missed
+// energy of an average cell of the bin, to the fourth power.
 Odds by_bin(const tensor::Cells& sample, const MissedCells& cells, Odds energies) {
   constexpr double kLeastCells = 32;  // So that a few stray cells do not count as a bin.
   const int time = sample.modes() - 1;
@@ -338,9 +344,9 @@ bool alike(const Cell& a, const Cell& b, int modes, bool one_per_host) {
 
 // Adds the candidates, in order, that are unlike all in the race, until it has `count`.
 void fill(Race& race, const Race& candidates, size_t count, int modes, bool one_per_host) {
-  for (const Candidate& candidate : candidates) {
-    const auto like = [&](const Candidate& other) {
-      return alike(other.cell, candidate.cell, modes, one_per_host);
+  for (const Seed& candidate : candidates) {
+    const auto like = [&](const Seed& other) {
+      return alike(other, candidate, modes, one_per_host);
     };
     if (race.size() < count && std::ranges::none_of(race, like)) race.push_back(candidate);
   }
@@ -363,13 +369,13 @@ Race run_race(const tensor::Cells& sample, const MissedCells& cells, const Odds&
       std::nth_element(next, sorted, times.end());
       std::sort(next, sorted);
     }
-    const auto [time, i] = *next;
+    const size_t i = next->second;
     const auto like = [&](size_t winner) {
       return alike(cells[winner].index, cells[i].index, sample.modes(), one_per_host);
     };
     if (std::ranges::any_of(winners, like)) continue;
     winners.push_back(i);
-    Seed& cell = race.emplace_back(Candidate{time}).cell;
+    Seed& cell = race.emplace_back();
     for (int mode = 0; mode < sample.modes(); ++mode) {
       cell[mode] = sample.labels(mode)[cells[i].index[mode]];
     }
@@ -402,78 +408,40 @@ Races run_races(const tensor::Cells& sample, const MissedCells& cells, size_t co
   return races;
 }
 
-Bytes merge_races(BytesView earlier, BytesView later, size_t count, int modes) {
-  auto races = wire::decode<Races>(earlier);
-  const auto others = wire::decode<Races>(later);
-  for (size_t i = 0; i < races.size(); ++i) {
-    Race all = std::exchange(races[i], {});
-    all.insert(all.end(), others[i].begin(), others[i].end());
-    std::ranges::stable_sort(all, {}, &Candidate::time);
-    fill(races[i], all, count, modes, kDraws[i].one_per_host);
-  }
-  return wire::encode(races);
-}
-
-Races team_races(Team& team, const Races& mine, size_t count, int modes) {
-  return wire::decode<Races>(
-      team.broadcast(team.reduce(wire::encode(mine), [&](Bytes earlier, Bytes later) {
-        return merge_races(earlier, later, count, modes);
-      })));
-}
-
-std::vector<Seed> seeds_of(const Race& race) {
-  std::vector<Seed> seeds;
-  for (const Candidate& candidate : race) seeds.push_back(candidate.cell);
-  return seeds;
-}
-
 }  // namespace
 
 tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
-  std::array<double, 1> pieces{static_cast<double>(layout.cells().pieces())};
-  layout.team().sum(pieces);
-  const double share = cells * layout.team().size() / std::max(pieces[0], 1.0);
-  return seed_sample(layout.cells(), share, seed);
+  const double share = cells / std::max<double>(layout.cells().pieces(), 1);
+  return layout.cells().sample(std::min(share, 1.0), seed, kLargeCell);
 }
 
-tensor::Cells seed_sample(const tensor::Cells& cells, double share, uint64_t seed) {
-  return cells.sample(std::min(share, 1.0), seed, kLargeCell);
-}
-
-std::vector<Seed> draw_seeds(const Layout& layout, const tensor::Cells& sample,
-                             const Shards& explained, size_t count, uint64_t seed,
-                             std::span<const Seed> tried) {
-  const int modes = layout.modes();
-  Team& team = layout.team();
-  const Races mine = run_races(sample, missed_cells(sample, layout.for_cells(explained, sample)),
-                               count, mix(mix(seed) + team.seat()), tried);
-  const Races races = team_races(team, mine, count, modes);
+std::vector<Seed> draw_seeds(const Residual& residual, const tensor::Cells& sample, size_t count,
+                             uint64_t seed, std::span<const Seed> tried) {
+  const Races races =
+      run_races(sample, missed_cells(sample, residual), count, mix(mix(seed)), tried);
   Race drawn;
   double share = 0;
   for (size_t i = 0; i < races.size(); ++i) {
     share = std::min(share + kDraws[i].share, 1.0);
-    fill(drawn, races[i], share * count, modes, kDraws[i].one_per_host);
+    fill(drawn, races[i], share * count, sample.modes(), kDraws[i].one_per_host);
   }
-  return seeds_of(drawn);
+  return drawn;
 }
 
-std::vector<Seed> draw_fine_seeds(const Layout& layout, const tensor::Cells& sample,
-                                  const Shards& explained, size_t count, uint64_t seed) {
-  return draw_on_fibers(layout, long_fibers(layout, sample, explained, seed), explained, count,
-                        seed);
+std::vector<Seed> draw_fine_seeds(const Residual& residual, const tensor::Cells& sample,
+                                  size_t count, uint64_t seed) {
+  return draw_on_fibers(residual, long_fibers(residual, sample, seed), count, seed);
 }
 
-tensor::Cells long_fibers(const Layout& layout, const tensor::Cells& sample,
-                          const Shards& explained, uint64_t seed) {
-  return on_long_fibers(layout, explained,
-                        missed_cells(sample, layout.for_cells(explained, sample)),
-                        mix(mix(seed) + layout.team().seat()));
+tensor::Cells long_fibers(const Residual& residual, const tensor::Cells& sample, uint64_t seed) {
+  return on_long_fibers(residual.layout, residual.explained, missed_cells(sample, residual),
+                        mix(mix(seed)));
 }
 
-tensor::Cells uncovered(const Layout& layout, const tensor::Cells& some, const Shards& rows) {
+tensor::Cells uncovered(const tensor::Cells& some, const Shards& rows) {
   constexpr double kLeastShare = 0.05;  // Of a cell's value. A thin pattern has little more.
   std::vector<std::vector<uint64_t>> by_slot(thread_count());
-  tensor::predict(some, layout.for_cells(rows, some), [&](const auto& block, auto held, int slot) {
+  tensor::predict(some, rows.owned(), [&](const auto& block, auto held, int slot) {
     for (size_t i = 0; i < block.size; ++i) {
       if (std::abs(held[i]) > kLeastShare * std::abs(block.value[i]))
         by_slot[slot].push_back(located(block, i, some.modes()).hash);
@@ -486,28 +454,35 @@ tensor::Cells uncovered(const Layout& layout, const tensor::Cells& some, const S
   });
 }
 
-std::vector<Seed> draw_on_fibers(const Layout& layout, const tensor::Cells& sifted,
-                                 const Shards& explained, size_t count, uint64_t seed) {
-  const int modes = layout.modes();
-  seed = mix(mix(seed) + layout.team().seat());
-  const MissedCells cells = missed_cells(sifted, layout.for_cells(explained, sifted));
+std::vector<Seed> draw_on_fibers(const Residual& residual, const tensor::Cells& sifted,
+                                 size_t count, uint64_t seed) {
+  const int modes = residual.layout.modes();
+  seed = mix(mix(seed));
+  // Among patterns that are about as light as a core's grain, only the true sizes tell.
+  MissedCells cells = missed_cells(sifted, residual);
+  for (Missed& cell : cells) {
+    const double share = 1 - std::exchange(cell.luck, 0);
+    cell.square *= share;
+    cell.unknown *= share;
+  }
   Odds unknown(cells.size());
   std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
-  Races mine;
-  mine.front() = run_race(sifted, cells, by_block(cells, unknown, modes), count, true, seed + 1);
-  mine.back() = run_race(sifted, cells, by_fiber(cells, unknown, modes), count, false, seed);
-  const Races races = team_races(layout.team(), mine, count, modes);
+  std::array<Race, 2> races;
+  parallel_for(races.size(), [&](size_t i, int /*slot*/) {
+    const Odds odds = (i == 0 ? by_block : by_fiber)(cells, unknown, modes);
+    races[i] = run_race(sifted, cells, odds, count, /*one_per_host=*/i == 0, seed + 1 - i);
+  });
   Race drawn;
   fill(drawn, races.front(), count / 2, modes, true);
   fill(drawn, races.back(), count, modes, false);
-  return seeds_of(drawn);
+  return drawn;
 }
 
-size_t draw_label(const Layout& layout, const Shards& explained, int mode, uint64_t seed) {
+size_t draw_label(const Residual& residual, int mode, uint64_t seed) {
   constexpr double kCells = 20'000;
-  const tensor::Cells sample = seed_sample(layout, kCells, seed);
+  const tensor::Cells sample = seed_sample(residual.layout, kCells, seed);
   absl::flat_hash_map<tensor::Index, double> slices;
-  for (const Missed& cell : missed_cells(sample, layout.for_cells(explained, sample))) {
+  for (const Missed& cell : missed_cells(sample, residual)) {
     slices[cell.index[mode]] += cell.energy;
   }
   // A label with over a third of the worst one's energy has a chance.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cp/model.h"
+#include "cp/gate.h"
 #include "tensor/cells.h"
 
 namespace tidecp::cp {
@@ -24,7 +24,6 @@ struct Verification {
   // more.
   double ratio() const;
 };
-inline constexpr double kPromisedRatio = 0.98;
 
 // The model's fit, from one pass over the cells.
 double exact_fit(Context context, const Model& model, const tensor::Cells& all);

@@ -74,15 +74,16 @@ Context solo_context(Settings settings) {
 
 }  // namespace
 
-SoloAls::SoloAls(const Als& whole, const tensor::Cells& sample)
-    : Als(solo_context(whole.settings()), sample) {
-  stand_for(whole);
+SoloAls::SoloAls(Settings settings, const tensor::Cells& sample, double energy, uint64_t nonzeros,
+                 tensor::Values values)
+    : Als(solo_context(settings), sample) {
+  stand_for(energy, nonzeros, values);
 }
 
-void Als::stand_for(const Als& whole) {
-  energy_ = std::max(energy_, whole.energy_);
-  nonzeros_ = whole.nonzeros_;
-  values_ = whole.values_;
+void Als::stand_for(double energy, uint64_t nonzeros, tensor::Values values) {
+  energy_ = std::max(energy_, energy);
+  nonzeros_ = nonzeros;
+  values_ = values;
   faint_ = 0;
 }
 

@@ -101,8 +101,8 @@ class Als {
   bool accelerate(Factors& factors, int most, double tolerance) const;
 
  protected:
-  // From now on the cells stand for all of those of `whole`.
-  void stand_for(const Als& whole);
+  // From now on the cells stand for all of a tensor with these figures.
+  void stand_for(double energy, uint64_t nonzeros, tensor::Values values);
 
  private:
   double solve(Factors& factors, std::span<const int> order, Restraint restraint,
@@ -127,7 +127,10 @@ class Als {
 // The same on a team of one, for a sample of another's cells that has about their energy.
 class SoloAls : public Als {
  public:
-  SoloAls(const Als& whole, const tensor::Cells& sample);
+  SoloAls(Settings settings, const tensor::Cells& sample, double energy, uint64_t nonzeros,
+          tensor::Values values);
+  SoloAls(const Als& whole, const tensor::Cells& sample)
+      : SoloAls(whole.settings(), sample, whole.energy(), whole.nonzeros(), whole.values()) {}
 };
 
 }  // namespace tidecp::cp

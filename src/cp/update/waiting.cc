@@ -313,7 +313,7 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
 }
 
 Legacy Legacy::of(const Model& model) {
-  return {model.watch ? std::optional(WatchFigures::of(*model.watch)) : std::nullopt,
+  return {model.watch ? std::optional(model.watch->figures) : std::nullopt,
           is_waiting(model) ? model.waiting->books.totals.changed : 0, model.patience};
 }
 

@@ -57,11 +57,9 @@ Plan::Plan(uint64_t seed) : seed(seed) {
                     .rebalance_cells = one_of<uint64_t>(random, {20, 100'000}),
                     .least_log_bytes = one_of<uint64_t>(random, {30'000, 100'000, 1'000'000}),
                     .refresh_effort = 0.002};
-  // Even a tiny tensor then has a core, miniatures, looks and probes of its open bins.
-  static constexpr cp::SearchPolicy kEager{.least_miniature_pieces = 100,
-                                           .most_kept = 2,
-                                           .audit = {.most_open = 2},
-                                           .core = {.work = 300, .least_work = 100}};
+  // Even a tiny tensor then has a core, looks and probes of its open bins.
+  static constexpr cp::SearchPolicy kEager{
+      .large_cells = 100, .check = {.most_open = 2}, .core = {.work = 300, .least_work = 100}};
   if (mix(seed + 11) % 2 == 0) options.engine.search = &kEager;
   // Its changes then wait for flushes, which in the second case may not read all cells.
   static constexpr cp::UpdatePolicy kWaiting{

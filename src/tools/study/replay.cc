@@ -126,7 +126,6 @@ void Replay::finish_flush() {
 void Replay::start_refresh() {
   const bool expiring = must_expire();
   while (must_expire()) window_start_ = *bins_.erase(bins_.begin());
-  bool measured = false;
   std::optional<HeapWatch> heap;
   if (spdlog::should_log(spdlog::level::debug)) heap.emplace();
   const Cost cost = run([&](cp::Context context, Member& member) {
@@ -148,14 +147,14 @@ void Replay::start_refresh() {
     }
     reading = context.team.agree(reading);
     if (reading) cp::correct(member.model.summary, *reading);
-    if (context.team.is_root()) measured = reading.has_value();
     member.settling = recent(member);
     member.checked = 0;
     member.recent.clear();
   });
   const cp::Refreshed& result = members_[0].refreshed;
+  const bool looked = result.watch && !result.watch->figures.probes;
   Cost& with_model = result.is_swept ? costs_.sweeps : costs_.expiries;
-  (result.model ? with_model : measured ? costs_.looks : costs_.probes) += cost;
+  (result.model ? with_model : looked ? costs_.looks : costs_.probes) += cost;
   if (heap) {
     spdlog::debug(
         "it took {:.2f} s of processor time and {:.0f} MB of memory, and sent {:.0f} MB in {} "

@@ -95,7 +95,7 @@ TEST_P(CheckTest, ClosesItNoLaterForSlicesThatFailuresHaveTaken) {
 }
 
 TEST_P(CheckTest, LeavesItClosedOnceTheRefreshIsFarOverdue) {
-  replay_.round(noise(5000, 23, 100'000, 100));
+  replay_.round(noise(50'000, 23, 100'000, 100));
   replay_.check();
   EXPECT_TRUE(is_closed());
 }

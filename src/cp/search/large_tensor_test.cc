@@ -1,11 +1,11 @@
-#include "cp/search/miniature.h"
 
 #include "cp/fixtures_test.h"
-#include "cp/search/look.h"
-#include "cp/search/open_miniature.h"
-#include "cp/search/probe.h"
+#include "cp/search/check.h"
+#include "cp/search/debt.h"
+#include "cp/search/scouts.h"
 #include "cp/search/search.h"
 #include "cp/search_policy.h"
+#include "cp/solve/als.h"
 
 namespace tidecp::cp {
 namespace {
@@ -40,51 +40,39 @@ Replay large_tensor(size_t members, int rank = 2) {
   return replay;
 }
 
-TEST(Miniature, IsSmallAndKeepsEachPatternsEnergy) {
+TEST(Core, IsSmallAndKeepsEachPatternsEnergy) {
   Replay replay = large_tensor(1);
   SoloTeam team;
-  const auto placement = partition::Placement::even(team.members(), 1);
-  const Context context{team, placement, {.rank = 2}};
-  const Als als(context, replay.members()[0].store.cells());
-  const std::optional<Miniature> miniature = Miniature::of(context, als.layout().cells(), 5);
-  ASSERT_TRUE(miniature);
-  const Layout& layout = miniature->layout();
-  EXPECT_LT(layout.cells().pieces(), als.nonzeros() / 5);
+  const Settings settings{.rank = 2};
+  const Summary& summary = replay.summary();
+  const CoreTensor core(team, 4, replay.members()[0].store.cells(), core_size(settings, 1, 5000),
+                        5);
+  const SoloAls als(settings, core.cells(), summary.energy, summary.nonzeros, core.values());
+  EXPECT_LT(als.layout().cells().pieces(), summary.nonzeros / 5);
 
-  const Shards nothing = layout.read(empty_model(context.settings));
-  const Key target = *std::ranges::find_if(layout.keys(1), [](Key k) { return k.low < kClients; });
+  const Key target = std::ranges::min(als.layout().keys(1));
   const std::array seeds{Seed{Key(), key(1'000'000), key(443), key(0)},
                          Seed{key(2'000'000), target, key(22), key(0)}};
-  const Scouts scouts =
-      send_scouts(factors::Kind::kSigned, layout, nothing, seeds, 8, 1, miniature->weights());
+  const Scouts scouts = send_scouts({als.layout(), als.zeros(2).rows, core.weights()}, seeds, 1);
   ASSERT_EQ(scouts.finds.size(), 2);
-  EXPECT_NEAR(scouts.finds[0].energy / (4 * kClients * kHours), 1, 0.08);
-  EXPECT_NEAR(scouts.finds[1].energy / (kClients * kHours), 1, 0.08);
+  EXPECT_NEAR(scouts.finds[0].energy / (4 * kClients * kHours), 1, 0.03);
+  EXPECT_NEAR(scouts.finds[1].energy / (kClients * kHours), 1, 0.03);
 }
 
 // Each of its labels stands for several that were left out, but none of those has such a cell.
-TEST(Miniature, ALonePatternAmongLightLabelsCountsOnce) {
-  Replay replay = large_tensor(1);
-  SoloTeam team;
-  const auto placement = partition::Placement::even(team.members(), 1);
-  const Context context{team, placement, {.rank = 2}};
-  const auto miniature = Miniature::of(context, replay.members()[0].store.cells(), 5);
-  ASSERT_TRUE(miniature);
-  const Layout& layout = miniature->layout();
-  const tensor::Entries kept = layout.cells().entries();
-  const auto lone = std::ranges::find_if(
-      kept.keys[0], [](Key source) { return source.low > kClients && source.low < 400'000; });
-  Seed seed;
-  for (int mode = 0; mode < 4; ++mode) seed[mode] = kept.keys[mode][lone - kept.keys[0].begin()];
-  const Shards nothing = layout.read(empty_model(context.settings));
+TEST(Core, ALonePatternAmongLightLabelsCountsOnce) {
+  const Seed cell{key(1), key(2), key(3), key(4)};
+  tensor::Entries entries(4);
+  entries.append(std::span(cell).first(4), std::sqrt(9 * 4));
+  const SoloAls als({.rank = 1}, tensor::Cells::of(entries, tensor::Values::kCount), 1, 1, {});
   const Scouts scouts =
-      send_scouts(factors::Kind::kSigned, layout, nothing, {&seed, 1}, 8, 1, miniature->weights());
+      send_scouts({als.layout(), als.zeros(1).rows, {{9}, {4}, {1}, {1}}}, {&cell, 1}, 1);
   ASSERT_EQ(scouts.finds.size(), 1);
   EXPECT_NEAR(scouts.finds[0].energy, 1, 0.01);
 }
 
 // Pairs of hosts with a few huge counts, beside a weak service that holds the other components.
-TEST(Miniature, PatternsOfFewLargeCellsGetComponents) {
+TEST(LargeTensor, PatternsOfFewLargeCellsGetComponents) {
   constexpr uint64_t kPairs = 4;
   for (const auto [members, hours] : {std::pair<size_t, uint64_t>(1, 1), {3, 4}}) {
     Replay replay({.settings = {.rank = 2 + kPairs}, .members = members});
@@ -102,7 +90,7 @@ TEST(Miniature, PatternsOfFewLargeCellsGetComponents) {
 }
 
 // Each pair has 1/10,000 of the energy, and together they are nearly a tenth of the fit.
-TEST(Miniature, ManyLightPatternsGetComponentsIfTheFitIsPoor) {
+TEST(LargeTensor, ManyLightPatternsGetComponentsIfTheFitIsPoor) {
   constexpr uint64_t kPairs = 14;
   constexpr size_t kNoise = 2'050'000;
   for (const auto [members, with_the_load] : {std::pair<size_t, bool>(1, true), {3, false}}) {
@@ -126,16 +114,8 @@ TEST(Miniature, ManyLightPatternsGetComponentsIfTheFitIsPoor) {
   }
 }
 
-TEST(Miniature, IsNotMadeIfMostLabelsAreHeavy) {
-  SoloTeam team;
-  const auto placement = partition::Placement::even(team.members(), 1);
-  const Context context{team, placement, {}};
-  const Layout layout(context, tensor::Cells::of(noise(2'500'000, 0, 2000, 1), {}));
-  EXPECT_FALSE(Miniature::of(context, layout.cells(), 1));
-}
-
-// Scouts see an eighth of the light labels, and the sweep must give all of them their rows.
-TEST(Miniature, ARefreshFitsTheLabelsThatItLeftOut) {
+// Scouts see few of the light labels, and the sweep must give all of them their rows.
+TEST(LargeTensor, ARefreshFitsTheLabelsThatItLeftOut) {
   for (const size_t members : {1, 3}) {
     Replay replay = large_tensor(members);
     refresh_now(replay);
@@ -185,7 +165,7 @@ TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
   EXPECT_NEAR(inner / model.inner, 1, 1e-5);
 }
 
-TEST(Miniature, ARefreshClearsTheUncertaintyBeforeItEnds) {
+TEST(LargeTensor, ARefreshClearsTheUncertaintyBeforeItEnds) {
   Replay replay = large_tensor(1);
   refresh_now(replay);
   Summary& summary = replay.members()[0].model.summary;
@@ -278,16 +258,26 @@ double owed_for_the_rest(uint64_t seen_hour, uint64_t hour_of_the_rest) {
   replay.round(campaign(seen_hour, 0, 85));
   SoloTeam team;
   const auto placement = partition::Placement::even(team.members(), 1);
-  const Context context{team, placement, {.rank = 2, .factors = tested_kind()}};
-  const Replay::Member& member = replay.members()[0];
-  Watch watch;
-  look_for_rivals(context, Miniature::of(context, member.store.cells(), 5).value(), member.model, 5,
-                  watch);
-  EXPECT_TRUE(watch.open);
+  const SearchPolicy policy{.least_decisive_cells = HUGE_VAL,
+                            .check = {.most_suspected = HUGE_VAL}};
+  const Context context{team, placement, {.rank = 2, .factors = tested_kind(), .search = &policy}};
+  Replay::Member& member = replay.members()[0];
+  const auto check = [&](uint64_t seed) {
+    const Checked checked =
+        check_model(context, member.model, member.store.cells(), member.recent.back(), seed);
+    member.model = with_check(member.model, checked);
+    return checked.has_looked;
+  };
+  member.model.summary.accounts.now.drift += 0.01 * member.model.summary.energy;
+  EXPECT_TRUE(check(5));
+  member.model.summary.accounts.sweep_after = HUGE_VAL;
+
   replay.round(campaign(hour_of_the_rest, 85, 100));
-  const Suspects suspects =
-      probe(context, member.model, member.store.cells(), member.recent.back(), 6, watch);
-  return owed(member.model.summary, watch, suspects) / (kClients * kHours);
+  member.model.summary.accounts.swept.drift = member.model.summary.accounts.now.drift;
+  EXPECT_FALSE(check(6));
+  return Debt(context.settings, member.model.summary, *member.model.watch, tensor::Values::kBinary)
+             .of_rivals() /
+         (kClients * kHours);
 }
 
 TEST(OpenBins, FlowsThatCompleteARivalThereAreOwed) {
@@ -320,24 +310,27 @@ Replay with_open_hour(size_t members) {
   return replay;
 }
 
-TEST(OpenBins, AProbeReadsOnlyTheNewChanges) {
-  Replay replay = with_open_hour(1);
-  SoloTeam team;
-  const auto placement = partition::Placement::even(team.members(), 1);
-  const Context context{team, placement, {.rank = 2, .factors = tested_kind()}};
-  Replay::Member& member = replay.members()[0];
-  for (uint64_t batch = 0; batch < 3; ++batch) {
-    replay.round(noise(10'000, kHours, 400'000, 100 + batch));
-    ASSERT_EQ(need(replay.summary()), Need::kRefreshNow);
-    member.model = audit(context, member.model, {}, member.recent.back(), Depth::kProbe, batch);
-    EXPECT_EQ(need(replay.summary()), Need::kNothing);
-    EXPECT_TRUE(member.model.watch->probed.empty());
+TEST(OpenBins, AProbeClearsNoiseWithOrWithoutTheOldCells) {
+  for (const bool has_cells : {true, false}) {
+    Replay replay = with_open_hour(1);
+    SoloTeam team;
+    const auto placement = partition::Placement::even(team.members(), 1);
+    const Context context{team, placement, {.rank = 2, .factors = tested_kind()}};
+    Replay::Member& member = replay.members()[0];
+    for (uint64_t batch = 0; batch < 3; ++batch) {
+      replay.round(noise(10'000, kHours, 400'000, 100 + batch));
+      ASSERT_EQ(need(replay.summary()), Need::kRefreshNow);
+      const Checked checked =
+          check_model(context, member.model, has_cells ? member.store.cells() : tensor::Cells(),
+                      member.recent.back(), batch);
+      member.model = with_check(member.model, checked);
+      EXPECT_FALSE(checked.has_looked);
+      EXPECT_EQ(need(replay.summary()), Need::kNothing);
+      EXPECT_EQ(member.model.watch->held.empty(), has_cells);
+    }
   }
-  const Miniature open = member.model.watch->open_miniature->miniature(context, false);
-  EXPECT_NEAR(open.layout().cells().pieces(), 35'000.0 / 27, 250);
 }
 
-// The miniature's labels were chosen before these scanners came, and would leave out most of them.
 TEST(OpenBins, AScanThatCreepsInAmongLightLabelsNeverBreaksThePromise) {
   for (const size_t members : {1, 3}) {
     const Replay start = with_open_hour(members);
@@ -357,18 +350,17 @@ TEST(OpenBins, AScanThatCreepsInAmongLightLabelsNeverBreaksThePromise) {
   }
 }
 
-// Known issue: K13.
-TEST(Looks, DISABLED_KeepTheGateOpenBesideASweepUntilItIsFarOverdue) {
+TEST(Looks, KeepTheGateOpenBesideASweepUntilItIsFarOverdue) {
   for (const size_t members : {1, 3}) {
     Replay replay = with_open_hour(members);
     const double swept = replay.summary().energy;
     const auto growth = [&] { return 1 - swept / replay.summary().energy; };
-    for (uint64_t hour = kHours; growth() < 0.4; ++hour) {
+    for (uint64_t hour = kHours; growth() < 0.6; ++hour) {
       replay.round(fair_hour(hour));
       replay.check();
       const bool is_closed = need(replay.summary()) == Need::kRefreshNow;
-      if (growth() < 0.25) EXPECT_FALSE(is_closed) << growth();
-      EXPECT_TRUE(sweep_due(replay.summary())) << growth();
+      if (growth() < 0.4) EXPECT_FALSE(is_closed) << growth();
+      if (growth() > 0.2) EXPECT_NE(replay.members()[0].model.watch->refresh, Urgency::kNone);
     }
     EXPECT_EQ(need(replay.summary()), Need::kRefreshNow);
   }
@@ -387,33 +379,6 @@ TEST(OpenBins, AProbeTakesThePlaceOfALookUnlessTheyMayHoldACampaign) {
     EXPECT_EQ(replay.costs().probes.calls, 1);
   }
   EXPECT_EQ(replay.costs().looks.calls, 1);
-}
-
-TEST(Miniature, KeepsALabelThatBecameHeavyLittleByLittle) {
-  Replay replay = large_tensor(1);
-  SoloTeam team;
-  const auto placement = partition::Placement::even(team.members(), 1);
-  const Context context{team, placement, {.rank = 2}};
-  const Replay::Member& member = replay.members()[0];
-  const auto weight_after = [&](Weighing& weighing, uint64_t seed) {
-    const Miniature miniature = Miniature::of(context, member.store.cells(), seed,
-                                              Miniature::Of::kAllCells, kUsualFineness, weighing)
-                                    .value();
-    weighing = {miniature.slices()};
-    const std::span<const Key> sources = miniature.layout().keys(0);
-    const auto found = std::ranges::find(sources, key(3'000'000));
-    return found == sources.end() ? 0 : miniature.weights()[0][found - sources.begin()];
-  };
-  Weighing weighing;
-  double weight = weight_after(weighing, 0);
-  Weighing outdated = weighing;
-  for (uint64_t port = 0; port < 8; ++port) {
-    replay.round(scan(3'000'000, port, 250));
-    weighing.rest = member.recent.back();
-    weight = weight_after(weighing, port);
-  }
-  EXPECT_EQ(weight, 1);
-  EXPECT_EQ(weight_after(outdated, 9), 1);  // It lacks those changes, so all cells are weighed.
 }
 
 TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {
@@ -479,7 +444,7 @@ TEST(Expiry, OfASmallPartTakesNoSweepAndLeavesRightRows) {
 }
 
 // A refresh starts without the faint rows. At a fit near 1, they are much of the residual.
-TEST(Miniature, TheClearedFitCountsTheFaintRows) {
+TEST(LargeTensor, TheClearedFitCountsTheFaintRows) {
   Replay replay({.settings = {.rank = 2}});
   tensor::Entries entries = noise(1000, 0, 400'000, 1);
   for (uint64_t host = 0; host < kClients; ++host) {
@@ -498,7 +463,7 @@ TEST(Miniature, TheClearedFitCountsTheFaintRows) {
   ASSERT_EQ(need(summary), Need::kRefreshSoon);
 
   replay.start_refresh();
-  EXPECT_EQ(uncertainty(summary), 0);
+  EXPECT_FALSE(is_uncertain(summary));
   EXPECT_NEAR(fit(summary), exact, 5e-4);
 }
 
