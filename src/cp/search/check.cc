@@ -270,7 +270,7 @@ class Checker {
 
   // No check measures how far the rows have strayed from their least-squares values.
   void note_look(const Debt& debt) {
-    if (debt.changed_since_sweep() <= policy_.most_unswept_for_looks * summary_.energy)
+    if (debt.changed_since_sweep() < policy_.most_unswept_for_looks * summary_.energy)
       verdict_.accounts.swept.changed = summary_.accounts.now.changed;
   }
 
