@@ -411,9 +411,7 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
 
     scanned = set[Fibre]().union(*found.values())
     found = {subject: with_attacks(cells, scan, aimed[subject]) for subject, scan in found.items()}
-    ports = Counter(it[:2] for it in fibres)
-    addresses = Counter(it[0] for it in fibres if ports[it[:2]] <= 4 and may_be_moving(cells[it]))
-    steady = callers(cells, fibres, lambda it: addresses[it[0]] <= 8192 and not is_good(it[1]))
+    steady = callers(cells, fibres, lambda it: not is_good(it[1]))
     steady = {it: own for it, own in steady.items() if not is_good(it[1]) and (len(own) > 1 or it not in scanned)}
     for fan in grouped(list(steady), lambda it: (it[0], it[2], site_seen(it))):
         for it in fan if fan[0][2] in (53, 123) and len(fan) >= 16 else []:

@@ -54,10 +54,6 @@ struct Policy {
   uint64_t hosts_of_burst = 16;
   double flows_of_trickle = 1.25;
 
-  // Of a source with more fibres, a survey keeps only its leads, and as many again of the fibres
-  // that may be part of a moving beacon.
-  size_t fibres_of_small_source = 8192;
-
   // A source's share in a distributed scan is some ports of one host, or hosts of one network.
   uint64_t ports_of_share = 4;
   double victim_share = 1.0 / 32;  // Of the source's fibres.
@@ -185,11 +181,9 @@ struct Policy {
   size_t most_update_bytes = 1 << 20;  // Of one record. Every node applies it under its lock.
   double least_growth = 1.25;  // Between full surveys, a finding is revised only by this much.
 
-  // The hosts, and the blocks with a port, that are counted for one source. A worker names its
-  // share of the most.
-  size_t most_nominees = 1 << 16;
-  size_t least_nominees = 256;
-  size_t most_nominee_counters = 1 << 23;
+  size_t most_aims = 1 << 16;   // The victims and the swept blocks that a survey counts.
+  size_t least_nominees = 256;  // A worker may name so many, however large the team.
+  size_t most_nominee_counters = 1 << 25;
   size_t most_scanned_hosts = 1 << 20;  // A scan of more knows the others only roughly.
 
   // What the root gathers in one survey, whatever the tensor and the team.

@@ -57,14 +57,21 @@ class ExtentCursor {
                     [&](uint32_t it) { return !std::ranges::binary_search(own.pages, it); });
       selection_.labels = &own.numbers;
     }
+    std::erase_if(pages_, [&](uint32_t page) {
+      const auto [first, last] = extent.file()->page_range(page);
+      return (first & kSliceMask) == (last & kSliceMask) && selection.skips(first & kSliceMask);
+    });
     refill();
   }
 
   Position slice() const { return sources_.empty() ? kAfterAllSlices : sources_.back().slice; }
 
-  // Appends some cells of that slice, and moves on.
-  void take(Table& table) {
-    table.append(cells_, sources_.back().first, sources_.back().end);
+  // Gives some cells of that slice, and moves on.
+  void take(StreakVisitor visitor) {
+    visitor(cells_, sources_.back().first, sources_.back().end);
+    skip();
+  }
+  void skip() {
     sources_.pop_back();
     refill();
   }
@@ -116,10 +123,25 @@ class ExtentCursor {
   std::vector<Source> sources_;  // Those of `cells_` that are left. The next is the last.
 };
 
+void give_source(const Run& run, Index source, Table& room, StreakVisitor visitor) {
+  constexpr size_t kBlocksAtOnce = 64;
+  const Tuple from{source};
+  const Tuple end{source + 1};
+  if (!run.overlaps(from, end)) return;
+  const size_t end_block = run.block_of(end) + 1;
+  for (size_t block = run.block_of(from); block < end_block; block += kBlocksAtOnce) {
+    room.resize(0);
+    run.append_blocks(block, std::min(block + kBlocksAtOnce, end_block), room);
+    const size_t first = room.lower_bound(from, 0, room.size());
+    if (const size_t last = room.lower_bound(end, first, room.size()); first < last)
+      visitor(room, first, last);
+  }
+}
+
 // Gives the pieces of some runs slice by slice.
 class RunCursor {
  public:
-  RunCursor(const Runs& runs, const Labels& keys) {
+  RunCursor(const Runs& runs, const Labels& keys, int modes) : pieces_(modes) {
     if (runs.empty()) return;
     // Each source is searched for in each run, so the small ones are merged. A tight run is older
     // than any that shares a cell with it.
@@ -139,26 +161,15 @@ class RunCursor {
 
   Position slice() const { return sources_.empty() ? kAfterAllSlices : sources_.back().first; }
 
-  // Adds the pieces of one source of that slice, and moves on.
-  void take(RunSorter& sorter) {
-    constexpr size_t kBlocksAtOnce = 64;
-    const Tuple from{sources_.back().second};
-    const Tuple end{from[0] + 1};
-    sources_.pop_back();
-    for (const RunPointer& run : runs_) {
-      if (!run->overlaps(from, end)) continue;
-      const size_t end_block = run->block_of(end) + 1;
-      for (size_t block = run->block_of(from); block < end_block; block += kBlocksAtOnce) {
-        Table& table = sorter.table();
-        const size_t held = table.size();
-        run->append_blocks(block, std::min(block + kBlocksAtOnce, end_block), table);
-        table.resize(table.lower_bound(end, held, table.size()));
-        table.erase(held, table.lower_bound(from, held, table.size()));
-      }
-    }
+  // Gives the pieces of one source of that slice, and moves on.
+  void take(StreakVisitor visitor) {
+    for (const RunPointer& run : runs_) give_source(*run, sources_.back().second, pieces_, visitor);
+    skip();
   }
+  void skip() { sources_.pop_back(); }
 
  private:
+  Table pieces_;
   Runs runs_;
   std::vector<std::pair<Position, Index>> sources_;  // Those that are left. The next is the last.
 };
@@ -182,9 +193,37 @@ void sort_batch(Table& batch, Table& sorted) {
   batch.resize(0);
 }
 
+Extents by_time(Extents extents) {
+  std::ranges::stable_sort(extents, {}, [](const ExtentPointer& it) { return it->times().first; });
+  return extents;
+}
+
 void give_merged(const Runs& runs, absl::FunctionRef<void(Table&)> visitor) {
   Merger merger(runs);
   while (Table* table = merger.next_table()) visitor(*table);
+}
+
+// An extent's cells are older than any piece of a run.
+void walk_slices(const Runs& runs, const Extents& extents, const Labels& sources,
+                 Selection selection, StreakVisitor visitor, absl::FunctionRef<void()> end_slice) {
+  const PageFinder finder(extents, sources, selection.mode == 0 ? selection.labels : nullptr);
+  std::deque<ExtentCursor> in_files;
+  for (const ExtentPointer& extent : by_time(extents)) {
+    in_files.emplace_back(*extent, finder.pages_of(*extent), selection);
+  }
+  RunCursor in_memory(selected(runs, selection), sources,
+                      (runs.empty() ? extents[0]->kind() : runs[0]->kind()).modes);
+  for (Position slice = 0; slice != kAfterAllSlices;) {
+    Position next = kAfterAllSlices;
+    const bool is_skipped = selection.skips(slice);
+    for (ExtentCursor& cursor : in_files) {
+      while (cursor.slice() == slice) is_skipped ? cursor.skip() : cursor.take(visitor);
+      next = std::min(next, cursor.slice());
+    }
+    while (in_memory.slice() == slice) is_skipped ? in_memory.skip() : in_memory.take(visitor);
+    slice = std::min(next, in_memory.slice());
+    end_slice();
+  }
 }
 
 }  // namespace
@@ -195,33 +234,64 @@ void walk_by_position(const Runs& runs, const Extents& extents, const Labels& so
   if (runs.empty() && extents.empty()) return;
   const Run::Kind kind =
       runs.empty() ? extents[0]->kind() : runs[0]->kind().as(Run::Role::kPassing, 0);
-  const PageFinder finder(extents, sources, selection.mode == 0 ? selection.labels : nullptr);
-  std::deque<ExtentCursor> in_files;
-  for (const ExtentPointer& extent : extents) {
-    in_files.emplace_back(*extent, finder.pages_of(*extent), selection);
-  }
-  RunCursor in_memory(selected(runs, selection), sources);
   RunSorter batch(kind);
   Table sorted(kind.modes);
-  for (Position slice = 0; slice != kAfterAllSlices;) {
-    Position next = kAfterAllSlices;
-    for (ExtentCursor& cursor : in_files) {
-      while (cursor.slice() == slice) cursor.take(batch.table());
-      next = std::min(next, cursor.slice());
-    }
-    while (in_memory.slice() == slice) in_memory.take(batch);
-    slice = std::min(next, in_memory.slice());
-
+  const auto give = [&](size_t least_cells) {
     Table& unpacked = batch.table();
     if (batch.has_packed()) {
       give_merged(batch.finish(), visitor);
       end_batch();
-    } else if (unpacked.size() >= (slice == kAfterAllSlices ? 1 : kBatchCells)) {
+    } else if (unpacked.size() >= least_cells) {
       sort_batch(unpacked, sorted);
       visitor(sorted);
       end_batch();
     }
+  };
+  const auto add = [&](const Table& it, size_t first, size_t end) {
+    batch.table().append(it, first, end);
+  };
+  walk_slices(runs, extents, sources, selection, add, [&] { give(kBatchCells); });
+  give(1);
+}
+
+void walk_unsorted(const Tile& tile, const Labels& sources, Selection selection,
+                   StreakVisitor visitor, absl::FunctionRef<void()> end_slice) {
+  if (!tile.extents.empty())
+    return walk_slices(tile.unsealed_runs(), tile.extents, sources, selection, visitor, end_slice);
+  std::optional<Index> source;
+  give_merged(selected(tile.unsealed_runs(), selection), [&](Table& table) {
+    for_each_streak(std::span(table.index[0]), [&](size_t first, size_t end) {
+      if (std::exchange(source, table.index[0][first]) != table.index[0][first]) end_slice();
+      if (selection.skipped.empty() || !selection.skips(row_position(0, sources[*source])))
+        visitor(table, first, end);
+    });
+  });
+  end_slice();
+}
+
+void walk_source(const Tile& tile, std::span<const Labels> labels, Index source,
+                 StreakVisitor visitor) {
+  const Range slice = slice_of(labels[0][source]);
+  for (const ExtentPointer& it : tile.extents) it->file()->read_ahead(it->pages(slice));
+  Table cells(static_cast<int>(labels.size()));
+  for (const ExtentPointer& extent : by_time(tile.extents)) {
+    const Binding& binding = extent->binding();
+    extent->read_numbered(extent->pages(slice), [&](const Run& page) {
+      cells.resize(0);
+      for (size_t block = 0; block < page.blocks(); ++block) {
+        std::array<Index, kBlockCells> sources{};
+        page.decode(block, 0, sources);
+        binding.translate(0, std::span(sources).first(page.block_size(block)));
+        Marks own = numbers_like(sources, UINT32_MAX, source);
+        own &= Marks::first(page.block_size(block));
+        page.append_marked(block, own, cells);
+      }
+      if (cells.size() == 0) return;
+      for (int mode = 0; mode < cells.modes; ++mode) binding.translate(mode, cells.index[mode]);
+      visitor(cells, 0, cells.size());
+    });
   }
+  for (const RunPointer& run : tile.unsealed_runs()) give_source(*run, source, cells, visitor);
 }
 
 void walk(const Tile& tile, const Labels& sources, Selection selection,

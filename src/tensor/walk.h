@@ -19,6 +19,11 @@ struct Selection {
     LabelSet numbers;
   };
   const std::map<const Binding*, InFile>* in_files = nullptr;
+
+  // The starts of some slices, ascending. Only walk_unsorted() heeds them, and leaves them out.
+  std::span<const Position> skipped;
+
+  bool skips(Position slice) const { return std::ranges::binary_search(skipped, slice); }
 };
 
 // Sources come in *batches* of whole slices, which ascend by position. The tables of a batch follow
@@ -31,6 +36,15 @@ void walk_by_position(const Runs& runs, const Extents& extents, const Labels& so
 // Sources come in any order, and the cells of each follow each other in sorted order.
 void walk(const Tile& tile, const Labels& sources, Selection selection,
           absl::FunctionRef<void(Table&)> visitor);
+
+// These two sort and join nothing. The visitor gets some rows that have one source, and a cell may
+// come several times, its newest count last. end_slice() is called between sources, unless they
+// share a slice, and after the last.
+using StreakVisitor = absl::FunctionRef<void(const Table&, size_t first, size_t end)>;
+void walk_unsorted(const Tile& tile, const Labels& sources, Selection selection,
+                   StreakVisitor visitor, absl::FunctionRef<void()> end_slice);
+void walk_source(const Tile& tile, std::span<const Labels> labels, Index source,
+                 StreakVisitor visitor);
 
 // Sorted runs, oldest first, that have all of the tile's pieces of one source, and maybe others.
 Runs runs_with_source(const Tile& tile, Key source);

@@ -3,6 +3,7 @@
 #include "base/parallel.h"
 #include "findings/policy.h"
 #include "findings/survey/held.h"
+#include "findings/survey/screen.h"
 
 namespace tidecp::findings {
 namespace {
@@ -10,20 +11,33 @@ namespace {
 using flows::kSrc;
 using tensor::Index;
 
-// Returns false if the source is too large.
-bool screen_quickly(const FibreReader& reader, size_t tile, Index source, Screen& screen) {
-  const Key key = reader.labels[kSrc][source];
-  const double most = std::max<double>(
-      share_of(key, reader.store.tiles()[tile].range) * kPolicy.most_quickly_counted_cells,
-      kPolicy.least_quickly_counted_cells);
-  if (reader.sealed_cells(tile, key) > most) return false;
-  uint64_t cells = 0;
-  reader.read_source(tile, source, {}, [&](const Fibre& fibre) {
-    screen.add(fibre);
-    cells += fibre.cells.size();
-    return cells <= most;
+// Whether any tile has more than its share of the cells that a quick survey reads of one source.
+bool is_too_large(const FibreReader& reader, const Part& part) {
+  return std::ranges::any_of(part.tiles, [&](size_t tile) {
+    const double share = share_of(part.source, reader.store.tiles()[tile].range);
+    return reader.least_cells(tile, part.source) >
+           std::max<double>(share * kPolicy.most_quickly_counted_cells,
+                            kPolicy.least_quickly_counted_cells);
   });
-  return cells <= most;
+}
+
+// Those of some sources in narrow slices that may scan.
+std::vector<Part> screened(const SourceCounter& counter, std::vector<Part> parts) {
+  const FibreReader& reader = counter.reader();
+  std::vector<std::optional<Screen>> screens(thread_count());
+  parallel_for(parts.size(), [&](size_t i, int slot) {
+    if (!screens[slot]) screens[slot].emplace(reader, counter.busy().has_sited_hosts());
+    Screen& screen = *screens[slot];
+    Part& part = parts[i];
+    part.cells = 0;
+    const auto take = [&](Screened& it) { part.cells = it.may_scan ? it.cells : 0; };
+    reader.read_source(part.tiles, part.index, [&](int /*slot*/, const Bundle& it) {
+      screen.add(it, neighbourhoods_of(it), take);
+    });
+    screen.finish(take);
+  });
+  std::erase_if(parts, [](const Part& it) { return it.cells == 0; });
+  return parts;
 }
 
 }  // namespace
@@ -42,26 +56,22 @@ ScanSurvey::Result QuickSurveyor::count(Team& team, const tensor::CellStore& sto
   const std::vector<Index> indexes = store.indexes_of(kSrc, sources);
   const FibreReader reader(store, terms);
   const SourceCounter counter(reader, tripwire_.busy());
-  std::vector<ScanSurvey::Finds> by_tile(store.tiles().size());
-  parallel_for(store.tiles().size(), [&](size_t i, int /*slot*/) {
-    const tensor::Tile& tile = store.tiles()[i];
-    std::optional<Screen> screen;
-    for (size_t s = 0; s < sources.size(); ++s) {
-      const Range slice = slice_of(sources[s]);
-      if (indexes[s] == tensor::Dictionary::kAbsent || slice.last < tile.range.first ||
-          slice.first > tile.range.last || terms.known_good.hosts().contains(sources[s])) {
-        continue;
-      }
-      if (!screen)
-        screen.emplace(reader.labels, kPolicy.most_quickly_counted_cells, tripwire_.crowds());
-      const bool is_done = screen_quickly(reader, i, indexes[s], *screen);
-      const Screen::Result screened = screen->finish();
-      if (screened.fibres > 0 || !is_done)
-        by_tile[i].add(counter, i, tile.range, indexes[s], screened, !is_done);
-    }
-  });
+  const std::vector<Position> wide = reader.wide_slices();
   ScanSurvey scans;
-  for (ScanSurvey::Finds& finds : by_tile) scans.add(std::move(finds));
+  std::vector<Part> narrow;
+  for (size_t i = 0; i < sources.size(); ++i) {
+    if (indexes[i] == tensor::Dictionary::kAbsent || terms.known_good.hosts().contains(sources[i]))
+      continue;
+    if (!std::ranges::binary_search(wide, slice_of(sources[i]).first)) {
+      if (std::vector tiles = reader.tiles_of(sources[i]); !tiles.empty())
+        narrow.push_back({sources[i], indexes[i], std::move(tiles), 1});
+    } else if (const Part part = Part::of(reader, indexes[i]); is_too_large(reader, part)) {
+      scans.abandon(part);
+    } else {
+      scans.add_shared(counter, part, [](int /*slot*/, const Bundle& /*bundle*/) {});
+    }
+  }
+  scans.add_own(counter, screened(counter, std::move(narrow)));
   return scans.finish(team, counter);
 }
 

@@ -1,5 +1,8 @@
 #include "findings/quick/repeats.h"
 
+#include <absl/container/fixed_array.h>
+
+#include <atomic>
 #include <ranges>
 
 #include "findings/policy.h"
@@ -22,30 +25,42 @@ void Repeats::prepare(const tensor::Labels& destinations, size_t bytes) {
 
 // Hashes are of keys, so that they outlast a renumbering. Each step is a loop of its own, so that
 // its cache misses overlap.
-void Repeats::watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels) {
-  std::array<const tensor::Tuple*, tensor::kBlockCells> risen;
+void Repeats::watch(const tensor::Table& cells, std::span<const tensor::Labels> labels,
+                    std::vector<tensor::Index>& named) {
+  absl::FixedArray<uint32_t, 256> risen(cells.size());
   size_t size = 0;
-  for (const auto& [cell, before, after] : pieces) {
-    risen[size] = &cell;
-    size += int{after >= kPolicy.repeated_flows} & int{before < kPolicy.repeated_flows} &
-            int{!is_service_.contains(cell[kDst])};
+  for (uint32_t row = 0; row < cells.size(); ++row) {
+    risen[size] = row;
+    size += int{cells.after[row] >= kPolicy.repeated_flows} &
+            int{cells.before[row] < kPolicy.repeated_flows} &
+            int{!is_service_.contains(cells.index[kDst][row])};
   }
-  const auto key = [&](size_t i, int mode) { return labels[mode][(*risen[i])[mode]]; };
-  for (size_t i = 0; i < size; ++i) labels[kDst].prefetch((*risen[i])[kDst]);
-  std::array<uint64_t, tensor::kBlockCells> spots;
+  const auto index = [&](size_t i, int mode) { return cells.index[mode][risen[i]]; };
+  const auto key = [&](size_t i, int mode) { return labels[mode][index(i, mode)]; };
+  for (size_t i = 0; i < size; ++i) {
+    labels[kDst].prefetch(index(i, kDst));
+    labels[flows::kSrc].prefetch(index(i, flows::kSrc));
+  }
+  absl::FixedArray<uint64_t, 256> spots(size);
   for (size_t i = 0; i < size; ++i) {
     spots[i] = hash(key(i, kDst), hash(key(i, flows::kSrc), key(i, flows::kPort).low));
     __builtin_prefetch(&slots_[spots[i] & (slots_.size() - 1)]);
   }
   for (size_t i = 0; i < size; ++i) {
     if (flows::is_unsure(key(i, flows::kPort))) continue;
-    uint16_t& slot = slots_[spots[i] & (slots_.size() - 1)];
+    const std::atomic_ref slot(slots_[spots[i] & (slots_.size() - 1)]);
+    const uint16_t held = slot.load(std::memory_order_relaxed);
     const auto mark = static_cast<uint16_t>(spots[i] >> 50 << 2);
-    if ((slot & ~3) != mark) slot = mark;
-    if ((slot & 3) == 3) continue;
-    ++slot;
-    if ((slot & 3) < 3 || named_.size() >= kPolicy.most_waiting) continue;
-    if (++named_[key(i, kDst)] >= kPolicy.repeats_of_service) is_service_.insert((*risen[i])[kDst]);
+    const int bins = (held & ~3) == mark ? held & 3 : 0;
+    slot.store(mark | std::min(bins + 1, 3), std::memory_order_relaxed);
+    if (bins == 2) named.push_back(index(i, kDst));
+  }
+}
+
+void Repeats::note(std::span<const tensor::Index> named) {
+  for (const tensor::Index it : named) {
+    if (named_.size() < kPolicy.most_waiting && ++named_[known_[it]] >= kPolicy.repeats_of_service)
+      is_service_.insert(it);
   }
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "tensor/label_set.h"
-#include "tensor/piece.h"
+#include "tensor/table.h"
 
 namespace tidecp::findings {
 
@@ -17,15 +17,19 @@ class Repeats {
   // Call it before watch(), with the labels of the changes. It takes about so many bytes.
   void prepare(const tensor::Labels& destinations, size_t bytes);
 
-  // Takes at most a block of pieces.
-  void watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels);
+  // Appends the destinations that these changes name. Threads may watch at once.
+  void watch(const tensor::Table& cells, std::span<const tensor::Labels> labels,
+             std::vector<tensor::Index>& named);
+
+  // Takes those in, while no thread watches.
+  void note(std::span<const tensor::Index> named);
 
   // Those that were named since the last call.
   std::vector<Key> take();
 
  private:
   // A fibre's slot has the bins that it was counted in, up to 3, below some bits of its hash.
-  std::vector<uint16_t> slots_ = std::vector<uint16_t>(size_t{1} << 16);
+  tensor::Buffer<uint16_t> slots_ = tensor::Buffer<uint16_t>(size_t{1} << 16, 0);
   tensor::Labels known_;
   std::map<Key, uint32_t> named_;  // Each with the fibres that named it.
   tensor::LabelSet is_service_;    // So many named it that its cells are no longer watched.

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <vector>
+
+#include "tensor/buffer.h"
 
 namespace tidecp::findings {
 
@@ -21,20 +24,31 @@ class Sketch {
 
   void prefetch(uint64_t spot) { __builtin_prefetch(&at(spot)); }
 
-  // Returns the new count, which stops at 255.
-  uint8_t add(uint64_t spot) {
-    if (++counts_ > 2 * counters_.size()) {
-      for (uint8_t& count : counters_) count /= 2;
-      counts_ = counters_.size();
-    }
-    uint8_t& count = at(spot);
-    return count += count < 255;
+  size_t size() const { return counters_.size(); }
+
+  // Returns the new count, which stops at 255, and raises `added`. Threads that race for one
+  // counter may lose a count.
+  uint8_t add(uint64_t spot, size_t& added) {
+    ++added;
+    const std::atomic_ref counter(at(spot));
+    const uint8_t before = counter.load(std::memory_order_relaxed);
+    const uint8_t count = before + (before < 255);
+    counter.store(count, std::memory_order_relaxed);
+    return count;
+  }
+
+  // Takes note of what a thread has added. No other may use the sketch meanwhile.
+  void age(size_t added) {
+    counts_ += added;
+    if (counts_ <= 2 * counters_.size()) return;
+    for (uint8_t& count : counters_) count /= 2;
+    counts_ /= 2;
   }
 
  private:
   uint8_t& at(uint64_t spot) { return counters_[(spot >> 32) & (counters_.size() - 1)]; }
 
-  std::vector<uint8_t> counters_ = std::vector<uint8_t>(size_t{1} << 16);
+  tensor::Buffer<uint8_t> counters_ = tensor::Buffer<uint8_t>(size_t{1} << 16, 0);
   size_t counts_ = 0;
 };
 

@@ -4,12 +4,12 @@
 
 #include <vector>
 
+#include "findings/quick/crowds.h"
 #include "findings/quick/repeats.h"
 #include "findings/quick/sketch.h"
 #include "findings/survey/busy_hosts.h"
-#include "findings/survey/crowds.h"
 #include "tensor/cells.h"
-#include "tensor/piece.h"
+#include "tensor/table.h"
 
 namespace tidecp::findings {
 
@@ -19,7 +19,8 @@ namespace tidecp::findings {
 // and nothing is lost with it but time.
 class Tripwire {
  public:
-  // The sources that these changes make suspect. They are in `store` already.
+  // The sources that these changes make suspect. They are in `store` already. It works on
+  // all threads.
   std::vector<Key> watch(const tensor::Cells& changes, const tensor::CellStore& store,
                          const Terms& terms = {});
 
@@ -29,15 +30,19 @@ class Tripwire {
   // These sources are left to full surveys from now on.
   void ignore(std::span<const Key> sources) { ignored_.insert(sources.begin(), sources.end()); }
 
-  // Both are of the last store that was watched.
-  const Crowds& crowds() const { return crowds_; }
+  // Of the last store that was watched.
   const BusyHosts& busy() const { return busy_; }
 
  private:
-  bool counts_up(uint64_t spot);
-  bool is_scattering(uint64_t source, Key port, bool may_be_scanned);
-  void watch(std::span<const tensor::Piece> pieces, std::span<const tensor::Labels> labels,
-             absl::flat_hash_set<Key>& tripped);
+  struct Notes;
+
+  bool counts_up(uint64_t spot, Notes& notes);
+  bool is_scattering(uint64_t source, Key port, bool may_be_scanned, Notes& notes);
+  bool scatters(const tensor::Tuple& cell, uint64_t spot, std::span<const tensor::Labels> labels,
+                Notes& notes);
+  void watch(const tensor::Table& cells, std::span<const tensor::Labels> labels, Notes& notes);
+  void watch_fans(const tensor::Table& cells, std::span<const uint32_t> rows,
+                  std::span<const tensor::Labels> labels, Notes& notes);
 
   Sketch fans_;
   Sketch samples_;  // Every busy source fills one of these, so they would crowd the others.

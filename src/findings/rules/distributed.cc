@@ -13,79 +13,6 @@
 namespace tidecp::findings {
 namespace {
 
-using Group = std::vector<const Track*>;
-
-// Nothing if the probes are too few, or are a client's or a monitor's.
-std::optional<Share> share_among(Key source, const Group& probes, double least,
-                                 Key Track::* label) {
-  if (probes.size() < least) return std::nullopt;
-  Passes passes;
-  double flows = 0;
-  for (const Track* track : probes) {
-    passes.add_target(track->beats);
-    flows += track->flows();
-  }
-  const std::optional<Share::Habit> habit = habit_of(passes, flows);
-  if (!habit) return std::nullopt;
-  Share share = Share::of(source, probes, label);
-  share.habit = *habit;
-  return share;
-}
-
-// The tracks by key_of(track). It may leave out the keys that have fewer than `least`, and as a
-// rule those are nearly all. It finds them by counts under hashes, where a collision only costs
-// time.
-template <class KeyOf>
-std::map<Key, Group> large_groups(const Group& tracks, double least, KeyOf key_of) {
-  std::map<Key, Group> groups;
-  if (tracks.size() < least) return groups;
-  std::vector<uint32_t> sizes(std::bit_ceil(2 * tracks.size()));
-  const auto size_of = [&](Key key) -> uint32_t& { return sizes[hash(key) & (sizes.size() - 1)]; };
-  for (const Track* track : tracks) ++size_of(std::invoke(key_of, track));
-  for (const Track* track : tracks) {
-    if (const Key key = std::invoke(key_of, track); size_of(key) >= least)
-      groups[key].push_back(track);
-  }
-  return groups;
-}
-
-Group probes_among(Group tracks, bool are_of_network, const Terms& terms) {
-  std::erase_if(tracks,
-                [&](const Track* it) { return !may_be_of_share(*it, are_of_network, terms); });
-  return tracks;
-}
-
-// The probes are those among a source's `fibres` on one port. The narrowest networks go first.
-void add_networks(Key source, const Group& probes, size_t fibres, Shares& shares) {
-  for (const Policy::Region& region : kPolicy.regions) {
-    const double least = std::max<double>(region.least_hosts, region.least_share * fibres);
-    const auto by_network = large_groups(probes, least, [&](const Track* it) {
-      return network_of(it->destination, region.host_bits);
-    });
-    const size_t before = shares.size();
-    for (const auto& [network, own] : by_network) {
-      if (std::optional<Share> share = share_among(source, own, least, &Track::destination))
-        shares[{Kind::kDistributedScan, network, {region.host_bits, own.front()->port.low}}] =
-            *std::move(share);
-    }
-    if (shares.size() > before) return;
-  }
-}
-
-void add_site(Key source, const Group& tracks, const Terms& terms, Shares& shares) {
-  const double of_victim = kPolicy.victim_share * tracks.size();
-  const double least = std::max<double>(kPolicy.ports_of_share, of_victim);
-  for (const auto& [host, all] : large_groups(tracks, least, &Track::destination)) {
-    const Group own = probes_among(all, false, terms);
-    if (std::optional<Share> share = share_among(source, own, least, &Track::port))
-      shares[{Kind::kDistributedScan, host}] = *std::move(share);
-  }
-  const uint64_t hosts =
-      std::ranges::min(kPolicy.regions, {}, &Policy::Region::least_hosts).least_hosts;
-  for (const auto& [port, all] : large_groups(tracks, hosts, &Track::port))
-    add_networks(source, probes_among(all, true, terms), all.size(), shares);
-}
-
 // The first clients of a pool also seem to divide it, though some of them already meet.
 bool may_be_clients(const Subject& target, const Probes& probes) {
   return probes.fibres > kPolicy.overlap_of_plain_scan * probes.labels.size() &&
@@ -164,14 +91,6 @@ std::optional<Share::Habit> habit_of(const Passes& passes, double flows) {
   if (flows >= kPolicy.polls_in_bin * passes.total().tried) return std::nullopt;
   if (passes.is_scanlike(kPolicy.scattered_fresh_share)) return Share::Habit::kRepeated;
   return passes.is_even() ? std::optional(Share::Habit::kIrregular) : std::nullopt;
-}
-
-Shares shares_of(Key source, std::span<const Track> tracks, const Terms& terms) {
-  std::map<uint64_t, Group> by_site;
-  for (const Track& track : tracks) by_site[site_of(source, track.destination)].push_back(&track);
-  Shares shares;
-  for (const Group& own : std::views::values(by_site)) add_site(source, own, terms, shares);
-  return shares;
 }
 
 // The crews are summed in as many groups as it takes for each to fit the root. The smallest scans

@@ -34,9 +34,6 @@ bool may_be_of_share(const Track& track, bool is_of_network, const Terms& terms)
 // That of some probes with so many flows, or nothing if they are a client's or a monitor's.
 std::optional<Share::Habit> habit_of(const Passes& passes, double flows);
 
-// The shares of a source. These are all of its tracks.
-Shares shares_of(Key source, std::span<const Track> tracks, const Terms& terms);
-
 // The sources that may have a share in a target, and the most fibres that they have there.
 struct CrewSize {
   uint64_t sources = 0;

@@ -21,7 +21,7 @@ bool is_plain_timer(const Track& track, uint64_t bin_seconds) {
 
 // A fibre that is plainly a timer by itself is a beacon of its own.
 bool is_candidate(const Track& track, uint64_t bin_seconds) {
-  return may_be_address(track) &&
+  return may_be_moving(track.beats.size(), track.flows()) &&
          (track.is_listed || track.beats.size() < kPolicy.bins_of_own_timer ||
           !is_plain_timer(track, bin_seconds));
 }
@@ -39,7 +39,7 @@ std::vector<Group> groups_of(Key source, std::span<const Track> tracks, uint64_t
     std::ranges::sort(group, {},
                       [](const Track* it) { return std::pair(-it->flows(), it->destination); });
     group.resize(std::min(group.size(), most));
-    if (group.size() > 1) groups.push_back(std::move(group));
+    groups.push_back(std::move(group));
   }
   return groups;
 }
@@ -165,19 +165,19 @@ std::optional<MovingTimer> timer_among(const Group& group, uint64_t bin_seconds)
 
 }  // namespace
 
-std::vector<Track> likeliest_addresses(Key source, std::span<const Track> tracks,
-                                       uint64_t bin_seconds) {
+void Addresses::keep_likeliest(Key source, uint64_t bin_seconds) {
   std::vector<Track> likeliest;
-  for (const Group& group : groups_of(source, tracks, bin_seconds, kMostSent)) {
+  for (const Group& group : groups_of(source, all, bin_seconds, kMostSent)) {
     for (const Track* track : group) likeliest.push_back(*track);
   }
-  return likeliest;
+  all = std::move(likeliest);
 }
 
 std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
                                      uint64_t bin_seconds) {
   std::vector<Track> candidates;
   for (const Group& group : groups_of(source, tracks, bin_seconds, kMostSent)) {
+    if (group.size() < 2) continue;
     const auto [part, bits] = steadiest_part(group, bin_seconds);
     if (bits < kPolicy.moving_bits / 2 && !timer_among(part, bin_seconds)) continue;
     for (const Track* track : group) candidates.push_back(*track);
@@ -190,6 +190,7 @@ std::vector<MovingTimer> moving_timers(Key source, std::span<const Track> candid
   std::vector<MovingTimer> timers;
   for (const Group& group :
        groups_of(source, candidates, bin_seconds, kPolicy.most_candidate_addresses)) {
+    if (group.size() < 2) continue;
     std::optional<MovingTimer> moving =
         timer_among(steadiest_part(group, bin_seconds).first, bin_seconds);
     if (!moving || moving->addresses.size() > kPolicy.most_addresses) continue;

@@ -19,15 +19,17 @@ constexpr bool may_be_moving(size_t bins, double flows) {
   return bins >= kPolicy.bins_of_address || flows >= kPolicy.flows_of_address;
 }
 
-inline bool may_be_address(const Track& track) {
-  return !track.is_busy && may_be_moving(track.beats.size(), track.flows());
-}
+// The fibres of one source that could be part of one. Those of tiles add up.
+struct Addresses {
+  std::vector<Track> all;
 
-// The tracks that could be part of one, a bounded number on each port.
-std::vector<Track> likeliest_addresses(Key source, std::span<const Track> tracks,
-                                       uint64_t bin_seconds);
+  void add(const Addresses& other) { all.insert(all.end(), other.all.begin(), other.all.end()); }
 
-// Those of them that are worth judging once it is known who else calls their destinations.
+  // Leaves a bounded number on each port, in a fixed order.
+  void keep_likeliest(Key source, uint64_t bin_seconds);
+};
+
+// The tracks that are worth judging once it is known who else calls their destinations.
 std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
                                      uint64_t bin_seconds);
 

@@ -14,34 +14,25 @@ double bits_of_ratio(double ratio) {
   return std::copysign((ratio - 1 - std::log(ratio)) / 2 / std::numbers::ln2, 1 - ratio);
 }
 
-// The distances between the bins that have flows, in bins.
-struct Gaps {
-  double longest = 0;
-  double bits = 0;  // The evidence that they are a period. Bins at random have geometric gaps.
-};
-
-Gaps gaps_of(std::span<const Beat> beats, uint64_t bin_seconds) {
-  Gaps gaps;
-  double sum = 0;
+// The evidence that the gaps between the bins are a period. Bins at random have geometric gaps.
+double bits_of_period(std::span<const Beat> beats, uint64_t bin_seconds) {
+  const auto count = static_cast<double>(beats.size() - 1);
+  const double mean =
+      static_cast<double>(beats.back().bin - beats.front().bin) / bin_seconds / count;
+  if (beats.size() < kPolicy.periodic_bins || mean < kPolicy.least_period) return 0;
   double squares = 0;
   for (size_t i = 1; i < beats.size(); ++i) {
     const double gap = static_cast<double>(beats[i].bin - beats[i - 1].bin) / bin_seconds;
-    gaps.longest = std::max(gaps.longest, gap);
-    sum += gap;
     squares += gap * gap;
   }
-  const auto count = static_cast<double>(beats.size() - 1);
-  const double mean = sum / count;
-  if (beats.size() >= kPolicy.periodic_bins && mean >= kPolicy.least_period) {
-    const double variance = squares / count - mean * mean + kPolicy.variance_of_gaps;
-    gaps.bits = std::max((count - 1) * bits_of_ratio(variance / (mean * (mean - 1))), 0.0);
-  }
-  return gaps;
+  const double variance = squares / count - mean * mean + kPolicy.variance_of_gaps;
+  return std::max((count - 1) * bits_of_ratio(variance / (mean * (mean - 1))), 0.0);
 }
 
-// Few counts are each compared with all, which takes no branch.
+// Few counts are each compared with all, eight at a time, which takes no branch.
 double median_of(std::span<const Beat> beats) {
   constexpr size_t kFew = 32;
+  constexpr size_t kLanes = 8;
   const size_t middle = beats.size() / 2;
   if (beats.size() > kFew) {
     std::vector<double> counts(beats.size());
@@ -49,13 +40,20 @@ double median_of(std::span<const Beat> beats) {
     std::ranges::nth_element(counts, counts.begin() + static_cast<ptrdiff_t>(middle));
     return counts[middle];
   }
-  std::array<float, kFew> counts;
-  std::ranges::transform(beats, counts.begin(), &Beat::flows);
   double median = 0;
-  for (size_t i = 0; i < beats.size(); ++i) {
-    uint32_t below = 0;
-    for (size_t k = 0; k < beats.size(); ++k) below += counts[k] < counts[i];
-    median = std::max(median, beats[i].flows * (below <= middle));
+  for (size_t first = 0; first < beats.size(); first += kLanes) {
+    const auto count_at = [&](size_t lane) {
+      return beats[std::min(first + lane, beats.size() - 1)].flows;
+    };
+    std::array<float, kLanes> counts;
+    for (size_t lane = 0; lane < kLanes; ++lane) counts[lane] = static_cast<float>(count_at(lane));
+    std::array<int32_t, kLanes> below{};
+    for (const Beat& beat : beats) {
+      for (size_t lane = 0; lane < kLanes; ++lane)
+        below[lane] += static_cast<float>(beat.flows) < counts[lane];
+    }
+    for (size_t lane = 0; lane < kLanes; ++lane)
+      median = std::max(median, count_at(lane) * (below[lane] <= static_cast<int32_t>(middle)));
   }
   return median;
 }
@@ -136,14 +134,18 @@ bool is_lasting(const Caller& caller, std::span<const Beat> beats, bool is_unbro
 
 std::optional<Timer> timer_of_one_pace(std::span<const Beat> beats, uint64_t bin_seconds) {
   if (beats.size() < kPolicy.steady_bins) return std::nullopt;
-  const Gaps gaps = gaps_of(beats, bin_seconds);
-  const bool is_unbroken = beats.size() >= kPolicy.unbroken_bins && gaps.longest <= 2;
+  const auto skips_two = [&](const Beat& a, const Beat& b) {
+    return b.bin - a.bin > 2 * bin_seconds;
+  };
+  const bool is_unbroken = beats.size() >= kPolicy.unbroken_bins &&
+                           std::ranges::adjacent_find(beats, skips_two) == beats.end();
   std::optional<Timer> timer = pace_of(beats, is_unbroken);
-  if (!timer || !(timer->caller.flows >= kPolicy.steady_flows || is_unbroken ||
-                  gaps.bits >= kPolicy.periodic_bits)) {
+  if (!timer) return std::nullopt;
+  const double of_period = bits_of_period(beats, bin_seconds);
+  if (timer->caller.flows < kPolicy.steady_flows && !is_unbroken &&
+      of_period < kPolicy.periodic_bits)
     return std::nullopt;
-  }
-  timer->bits += gaps.bits;
+  timer->bits += of_period;
   if (is_lasting(timer->caller, beats, is_unbroken))
     timer->bits = std::max(timer->bits, kPolicy.sure_bits);
   return timer;
@@ -218,13 +220,6 @@ std::optional<Timer> timer_of_stretches(std::span<const Beat> beats, uint64_t bi
 
 }  // namespace
 
-Beats beats_of(const Fibre& fibre, const tensor::Labels& bins) {
-  Beats beats;
-  for (const Fibre::Cell& cell : fibre.cells) beats.push_back({bins[cell.bin].low, cell.flows});
-  if (!std::ranges::is_sorted(beats, {}, &Beat::bin)) std::ranges::sort(beats, {}, &Beat::bin);
-  return beats;
-}
-
 double bits_of_counts(double level, double variance) {
   const double swing = kPolicy.swing_of_use * level;
   return bits_of_ratio(std::max(variance, kPolicy.variance_of_counts) / (level + swing * swing));
@@ -238,15 +233,6 @@ std::optional<Timer> timer_of(std::span<const Beat> beats, uint64_t bin_seconds)
     if (changing && (!timer || changing->bits > timer->bits)) timer = std::move(changing);
   }
   return timer;
-}
-
-std::optional<Timer> timer_of(const Fibre& fibre, const tensor::Labels& bins,
-                              uint64_t bin_seconds) {
-  if (fibre.cells.size() < kPolicy.steady_bins ||
-      (fibre.cells.size() < kPolicy.periodic_bins && fibre.flows() < kPolicy.steady_flows)) {
-    return std::nullopt;
-  }
-  return timer_of(beats_of(fibre, bins), bin_seconds);
 }
 
 KeySet bins_of(std::span<const Beat> beats, uint64_t bin_seconds) {
@@ -294,10 +280,6 @@ bool is_job(std::span<const Beat> beats) {
     }
   }
   return days_left == 0;
-}
-
-bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins) {
-  return is_probe(beats_of(fibre, bins), port, retained_bins);
 }
 
 }  // namespace tidecp::findings

@@ -12,16 +12,8 @@
 
 namespace tidecp::findings {
 
-// The flows of one bin, which starts at so many epoch seconds.
-struct Beat {
-  uint64_t bin = 0;
-  double flows = 0;
-};
-
 // Beats ascend by bin, and none is without flows.
 using Beats = absl::InlinedVector<Beat, 32>;
-Beats beats_of(const Fibre& fibre, const tensor::Labels& bins);
-
 inline double flows_of(std::span<const Beat> beats) {
   double sum = 0;
   for (const Beat& beat : beats) sum += beat.flows;
@@ -37,7 +29,19 @@ struct Timer {
 // Nothing if the calls are not steady. It leaves the caller's `source`, `bins` and `is_probe`
 // unset.
 std::optional<Timer> timer_of(std::span<const Beat> beats, uint64_t bin_seconds);
-std::optional<Timer> timer_of(const Fibre& fibre, const tensor::Labels& bins, uint64_t bin_seconds);
+
+// The same, but most fibres are too slight for a look at their counts. A period skips two bins.
+inline std::optional<Timer> timer_of(const Fibre& fibre, uint64_t bin_seconds) {
+  static_assert((kPolicy.periodic_bins - 1) * (kPolicy.least_period - 1) >= 2);
+  const std::span beats = fibre.beats;
+  if (beats.size() < kPolicy.steady_bins) return std::nullopt;
+  const bool may_have_period = beats.size() >= kPolicy.periodic_bins &&
+                               beats.back().bin - beats.front().bin > beats.size() * bin_seconds;
+  if (fibre.flows < kPolicy.steady_flows && beats.size() < kPolicy.unbroken_bins &&
+      !may_have_period)
+    return std::nullopt;
+  return timer_of(beats, bin_seconds);
+}
 
 // The evidence in each bin of counts that have this level and variance. It is negative if they vary
 // more than ordinary use does.
@@ -47,12 +51,11 @@ double bits_of_counts(double level, double variance);
 KeySet bins_of(std::span<const Beat> beats, uint64_t bin_seconds);
 
 inline bool is_light(const Fibre& fibre) {
-  return fibre.flows() <= kPolicy.most_flows_per_cell * fibre.cells.size();
+  return fibre.flows <= kPolicy.most_flows_per_cell * static_cast<uint32_t>(fibre.beats.size());
 }
 
 // Whether it could be part of a scan: it is light, and is not a monitor's.
 bool is_probe(std::span<const Beat> beats, Key port, uint64_t retained_bins);
-bool is_probe(const Fibre& fibre, Key port, const tensor::Labels& bins, uint64_t retained_bins);
 
 // Whether the calls go on from bin to bin as a monitor's do: for a few bins on a monitoring port,
 // and elsewhere for many, with several flows in each.

@@ -20,10 +20,12 @@ struct Terms {
 
   // These are the worker's own.
   uint64_t memory_bytes = UINT64_MAX;
-  uint64_t piece_cells = 1 << 21;  // See FibreReader::for_each_piece().
+  uint64_t piece_cells = 1 << 19;         // A source with more in a tile is read in parts.
+  int64_t most_reread_cells = 5'000'000;  // At each expiry. See BusyHosts.
+  uint64_t most_nominees = 1 << 16;       // Of one source. More are measured in another way.
 
-  // A source with so many fibres on a worker is not read whole again for a few changes.
-  uint64_t least_amended_fibres = 100'000;
+  // A source with so many cells on a worker is not read whole again for a few changes.
+  uint64_t least_amended_cells = 100'000;
 
   // For any one of the tables that may be smaller than they would like.
   size_t bytes_of_one_use() const { return memory_bytes / 8; }

@@ -8,9 +8,12 @@ namespace tidecp::findings {
 struct Track {
   Key destination;
   Key port;
-  bool is_busy = false;  // Its destination is, on the worker that has the fibre.
   std::vector<Beat> beats;
   bool is_listed = false;  // As part of a moving beacon.
+
+  static Track of(const Bundle& bundle, const Fibre& fibre) {
+    return {bundle.host_of(fibre), bundle.port_of(fibre), {fibre.beats.begin(), fibre.beats.end()}};
+  }
 
   double flows() const { return flows_of(beats); }
 };

@@ -124,13 +124,13 @@ TEST(Census, ReadsOnlyAFewPagesOfSealedHoursForASmallChange) {
   EXPECT_LT(take_read_bytes(), all / 50);
   EXPECT_EQ(sorted(in_pieces), sorted(full_survey(team, traffic.store())));
 
-  auto bytes_for_proxy = [&, stamp = 1](uint64_t least_amended_fibres) mutable {
+  auto bytes_for_proxy = [&, stamp = 1](uint64_t least_amended_cells) mutable {
     Traffic one;
     one.add(harmless_proxy, ipv4(77), 443, 2);
     const tensor::Cells more = store.apply(one.entries, ++stamp);
     take_read_bytes();
     surveyor.survey_all(team, store, {},
-                        {.piece_cells = 5000, .least_amended_fibres = least_amended_fibres}, &more);
+                        {.piece_cells = 5000, .least_amended_cells = least_amended_cells}, &more);
     return take_read_bytes();
   };
   EXPECT_LT(2 * bytes_for_proxy(0), bytes_for_proxy(UINT64_MAX));
@@ -152,7 +152,7 @@ Traffic proxy_step(uint32_t step) {
 }
 
 TEST(Census, AmendsALargeSourceToWhatAFreshSurveyGives) {
-  const Terms terms{.least_amended_fibres = 0};
+  const Terms terms{.least_amended_cells = 0};
   for (const size_t members : {1, 3}) {
     study::run_team(members, [&, traffic = busy_day(1000)](Team& team) {
       CellStore store = traffic.store();
@@ -164,6 +164,31 @@ TEST(Census, AmendsALargeSourceToWhatAFreshSurveyGives) {
         const tensor::Cells changes = apply_own(proxy_step(step), team, store);
         const Surveyed amended = surveyor.survey_all(team, store, {}, terms, &changes);
         EXPECT_EQ(sorted(amended), sorted(full_survey(team, store))) << step;
+      }
+    });
+  }
+}
+
+// The proxy's hosts have more ports than its victim, but not in one bin.
+TEST(Census, FindsTheSameIfASourceHasTooManyNominees) {
+  Traffic traffic = busy_day(0);
+  for (uint32_t i = 0; i < 60 * 2000; ++i)
+    traffic.add(kAttacker, ipv4(mix(~(i / 60))), i % 60, i % kHours);
+  traffic.add_port_scan(ipv4(88), 1000, 31, 5);
+  for (const size_t members : {1, 3}) {
+    study::run_team(members, [&](Team& team) {
+      CellStore store = traffic.store();
+      store.recut(tiles_of(team));
+      DeepSurveyor surveyor;
+      for (uint32_t step = 0; step < 3; ++step) {
+        Traffic more;
+        more.add_port_scan(ipv4(88), 2000, step, 5);
+        if (step == 2) more.add_port_scan(ipv4(89), 0, 2000, 6);
+        const tensor::Cells changes = apply_own(more, team, store);
+        const Terms terms{.memory_bytes = 1 << 20, .most_nominees = 0, .least_amended_cells = 0};
+        const auto found = sorted(surveyor.survey_all(team, store, {}, terms, &changes));
+        EXPECT_EQ(found, sorted(full_survey(team, store))) << step;
+        if (team.is_root()) EXPECT_EQ(found.front().destinations, 1 + step);
       }
     });
   }
@@ -182,7 +207,7 @@ TEST(Census, SeesALargeSourceTurnIntoAScatteredScan) {
     for (int i = 0; i < 100; ++i) more.add(kAttacker, ipv4(mix(hosts++)), 23, 0);
     const tensor::Cells changes = store.apply(more.entries);
     const Surveyed surveyed =
-        surveyor.survey_all(team, store, {}, {.least_amended_fibres = 0}, &changes);
+        surveyor.survey_all(team, store, {}, {.least_amended_cells = 0}, &changes);
     EXPECT_EQ(surveyed.findings.size(), hosts >= 32'000) << hosts;
   }
 }
@@ -258,10 +283,62 @@ TEST(Census, AmendsTheShareOfALargeSource) {
         for (uint32_t i = 0; i < others; ++i) more.add(kAttacker, ipv4(mix(i + 77)), 3389, 1, 20);
         const tensor::Cells changes = apply_own(more, team, store);
         const auto found =
-            sorted(surveyor.survey_all(team, store, {}, {.least_amended_fibres = 0}, &changes));
+            sorted(surveyor.survey_all(team, store, {}, {.least_amended_cells = 0}, &changes));
         if (team.is_root()) EXPECT_EQ(found.back().sources, others <= 60 ? 10 : 9) << others;
       }
     });
+  }
+}
+
+TEST(Census, KeepsApartTwoSourcesOfOneSlice) {
+  absl::flat_hash_map<Position, Key> by_slice;
+  Key second = ipv4(1);
+  while (by_slice.try_emplace(slice_of(second).first, second).second) ++second.low;
+  Traffic traffic;
+  for (uint32_t i = 0; i < 80'000; ++i) {
+    const Key source = i % 2 == 0 ? second : by_slice.at(slice_of(second).first);
+    traffic.add(source, kVictim, i / 2, i / 2 % 4);
+  }
+  CellStore store = traffic.store();
+  for (uint64_t hour = 0; hour < 3; ++hour) store.seal(sealed::written(store, hour_of(hour)), 0);
+  for (const uint64_t piece_cells : {5000, 500'000}) {
+    SoloTeam team;
+    const auto found =
+        sorted(DeepSurveyor().survey_all(team, store, {}, {.piece_cells = piece_cells}));
+    ASSERT_EQ(found.size(), 2);
+    for (const Finding& it : found) EXPECT_EQ(it.flows, 40'000);
+  }
+}
+
+// Each hour has its own twenty clients of one server, and there is one server for all hours.
+TEST(BusyHosts, ForgetsExpiredCallersWithoutReadingTheFiles) {
+  const Terms terms{.retained_bins = 4, .most_reread_cells = 0};
+  CellStore store = Traffic().store();
+  BusyHosts busy;
+  std::vector<std::shared_ptr<sealed::MemoryFile>> files;
+  const auto server_of = [](uint64_t hour) { return ipv4(1000 + hour); };
+  for (uint32_t hour = 0; hour < kHours; ++hour) {
+    Traffic traffic;
+    for (uint32_t i = 0; i < 40; ++i)
+      traffic.add(ipv4(40 * hour + i), i % 2 == 0 ? kVictim : server_of(hour), 443, hour, 20);
+    // The first server stays known through a caller that makes nobody busy.
+    traffic.add(kAttacker, server_of(0), 443, hour);
+    const tensor::Cells changes = store.apply(traffic.entries, hour + 1);
+    if (hour >= 4) store.drop_before(hour_of(hour - 3).first);
+    if (hour % 5 == 0) store.shed_all_dead_labels();
+    for (const auto& file : files) file->read_bytes = 0;
+    busy.update(store, changes, terms);
+    for (const auto& file : files) EXPECT_EQ(file->read_bytes, 0) << hour;
+
+    const auto is_busy = [&](Key host) {
+      return busy.contains(store.indexes_of(flows::kDst, std::array{host}).front(), 0);
+    };
+    EXPECT_TRUE(is_busy(kVictim) && is_busy(server_of(hour))) << hour;
+    EXPECT_TRUE(hour == 0 || is_busy(server_of(hour - 1))) << hour;
+    EXPECT_EQ(is_busy(server_of(0)), hour < 4) << hour;
+    const auto& file = files.emplace_back(std::make_shared<sealed::MemoryFile>());
+    const sealed::Identity identity = write_file(*file, store, hour_of(hour), {});
+    store.seal(std::make_shared<sealed::Reader>(file, identity), hour + 1);
   }
 }
 

@@ -256,7 +256,7 @@ TEST(Escalation, AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts) {
 }
 
 // A known issue: see journal/only-the-score.md.
-TEST(Escalation, DISABLED_AMovingBeaconOfALargeSourceIsListed) {
+TEST(Escalation, AMovingBeaconOfALargeSourceIsListed) {
   Traffic traffic;
   for (uint32_t hour = 0; hour < 24; ++hour)
     traffic.add(kAttacker, ipv4(mix(hour / 2)), 443, hour, 12);

@@ -5,20 +5,24 @@
 #include "base/parallel.h"
 #include "findings/rules/moving.h"
 #include "findings/rules/sweeps.h"
+#include "findings/sites.h"
 
 namespace tidecp::findings {
 namespace {
 
-using flows::kDst, flows::kHour, flows::kPort, flows::kSrc;
+using flows::kDst, flows::kSrc;
 using tensor::Index;
 
 // About what it takes to remember a destination.
 constexpr size_t kBytesOfKnown = 1024;
 
+// A destination with no more steady callers on a worker is read only once.
+constexpr size_t kMostKeptCallers = 4096;
+
 using Lonely = std::set<std::pair<Key, uint64_t>>;  // Destinations, each with a circle.
 
 // Puts each moving timer in the place of those of its fibres.
-void add_moving(ByHost<Tracks> candidates, const Lonely& lonely, const Terms& terms,
+void add_moving(ByHost<Addresses> candidates, const Lonely& lonely, const Terms& terms,
                 std::vector<Beacon>& beacons) {
   std::map<std::pair<Key, Key>, size_t> places;
   for (const Beacon& it : beacons)
@@ -60,12 +64,13 @@ void for_each_known(const FibreReader& reader, std::span<const Key> destinations
   }
 }
 
-// Calls visit(fibre, sum) for the fibres to those destinations.
+// Calls visit(bundle, fibre, sum) for the fibres to those destinations.
 template <class Sum, class Visit>
 ByHost<Sum> read(const FibreReader& reader, std::span<const Key> destinations, Visit visit) {
   std::vector<ByHost<Sum>> by_slot(thread_count());
-  reader.read_destinations(destinations, std::nullopt, [&](int slot, const Fibre& it) {
-    visit(it, by_slot[slot].values[reader.labels[kDst][it.dst]]);
+  reader.read_destinations(destinations, std::nullopt, [&](int slot, const Bundle& bundle) {
+    for (const Fibre& it : bundle.fibres)
+      visit(bundle, it, by_slot[slot].values[bundle.host_of(it)]);
   });
   ByHost<Sum> all;
   for (ByHost<Sum>& part : by_slot) all.add(std::exchange(part, {}));
@@ -76,11 +81,15 @@ struct Reading {
   TargetCounts counts;
   uint64_t steady = 0;
   uint64_t hopeless = 0;
+  uint64_t kept = 0;  // Of the steady callers,
+  Flocks flocks;      // which are these.
 
   void add(const Reading& other) {
     counts.add(other.counts);
     steady += other.steady;
     hopeless += other.hopeless;
+    kept += other.kept;
+    flocks.add(other.flocks);
   }
 };
 
@@ -105,6 +114,23 @@ struct BeaconSurvey::Run {
   Result result;
   Lonely lonely;
   uint64_t room = kPolicy.most_callers_of_all;
+
+  // Collective. A source's candidates all come in one turn.
+  void add_moving_in_turns(const ByHost<Addresses>& mine) {
+    uint64_t tracks = 0;
+    for (const Addresses& it : std::views::values(mine.values)) tracks += it.all.size();
+    const std::vector all = team.gather(tracks);
+    const uint64_t turns =
+        team.agree((std::reduce(all.begin(), all.end()) + kPolicy.most_tracks_of_all - 1) /
+                   kPolicy.most_tracks_of_all);
+    for (uint64_t turn = 0; turn < turns; ++turn) {
+      ByHost<Addresses> some;
+      for (const auto& it : mine.values) {
+        if (hash(it.first) % turns == turn) some.values.insert(it);
+      }
+      add_moving(sum(team, some), lonely, reader.terms, result.beacons);
+    }
+  }
 
   // The smallest flocks get room first.
   std::map<Key, Verdict> verdicts_of(const ByHost<TargetCounts>& all) {
@@ -136,22 +162,28 @@ void BeaconSurvey::forget(std::span<const Key> destinations) {
 
 ByHost<TargetCounts> BeaconSurvey::count(const FibreReader& reader, CallerCounter& callers,
                                          std::span<const Key> destinations) {
-  const std::vector<tensor::Labels>& labels = reader.labels;
-  if (known_.size() > reader.terms.bytes_of_one_use() / kBytesOfKnown) known_.clear();
+  const size_t room = reader.terms.bytes_of_one_use() / sizeof(Timer);
+  if (known_.size() > reader.terms.bytes_of_one_use() / kBytesOfKnown || kept_ >= room) *this = {};
+  const std::atomic_ref kept(kept_);
   std::vector<Key> unknown;
   for_each_known(reader, destinations, [&](Key it, Index) {
     if (!known_.contains(it)) unknown.push_back(it);
   });
-  auto readings = read<Reading>(reader, unknown, [&](const Fibre& it, Reading& sum) {
-    const std::optional<Timer> timer = timer_of(it, labels[kHour], reader.terms.bin_seconds);
-    sum.counts.by_circle[circle_of(labels[kSrc][it.src], labels[kDst][it.dst])].add(
-        Calls::of(timer));
-    timer ? ++sum.steady : sum.hopeless += callers.is_hopeless(it, labels[kHour]);
-  });
+  auto readings =
+      read<Reading>(reader, unknown, [&](const Bundle& bundle, const Fibre& it, Reading& sum) {
+        const std::optional<Timer> timer = timer_of(it, reader.terms.bin_seconds);
+        sum.counts.by_circle[circle_of(bundle.source, bundle.host_of(it))].add(Calls::of(timer));
+        timer ? ++sum.steady : sum.hopeless += callers.is_hopeless(it);
+        if (!timer || sum.kept >= kMostKeptCallers || kept >= room) return;
+        ++kept;
+        ++sum.kept;
+        sum.flocks.by_port[bundle.port_of(it)].push_back(*caller_of(bundle, it, reader.terms, 0));
+      });
   for_each_known(reader, unknown, [&](Key it, Index index) {
     Reading& reading = readings.values[it];
     callers.correct(index, reading.steady, reading.hopeless);
-    known_[it] = {std::move(reading.counts)};
+    known_[it] = {std::move(reading.counts), std::move(reading.flocks),
+                  reading.kept == reading.steady};
   });
   ByHost<TargetCounts> mine;
   for_each_known(reader, destinations,
@@ -162,28 +194,32 @@ ByHost<TargetCounts> BeaconSurvey::count(const FibreReader& reader, CallerCounte
 // A destination that was not read is crowded, or has no fibre here.
 ByHost<Flocks> BeaconSurvey::gather(const FibreReader& reader, const CallerCounter& callers,
                                     const std::map<Key, Verdict>& verdicts) {
-  const std::vector<tensor::Labels>& labels = reader.labels;
   std::vector<Key> stale;
   for (const auto& [destination, verdict] : verdicts) {
     const auto known = known_.find(destination);
-    if (known == known_.end() || std::exchange(known->second.verdict, verdict) == verdict) continue;
-    const auto has_steady = [](const Calls& it) { return it.steady > 0; };
-    if (std::ranges::any_of(std::views::values(known->second.counts.by_circle), has_steady))
+    if (known != known_.end() && !known->second.has_all_steady &&
+        std::exchange(known->second.verdict, verdict) != verdict)
       stale.push_back(destination);
   }
-  auto fresh = read<Flocks>(reader, stale, [&](const Fibre& fibre, Flocks& flocks) {
-    const Key destination = labels[kDst][fibre.dst];
-    const double bar =
-        verdicts.at(destination).bar_of(circle_of(labels[kSrc][fibre.src], destination));
-    if (std::optional<Timer> timer = caller_of(reader, fibre, bar))
-      flocks.by_port[labels[kPort][fibre.port]].push_back(*std::move(timer));
-  });
+  auto fresh =
+      read<Flocks>(reader, stale, [&](const Bundle& bundle, const Fibre& it, Flocks& flocks) {
+        const double bar =
+            verdicts.at(bundle.host_of(it)).bar_of(circle_of(bundle.source, bundle.host_of(it)));
+        if (std::optional<Timer> timer = caller_of(bundle, it, reader.terms, bar))
+          flocks.by_port[bundle.port_of(it)].push_back(*std::move(timer));
+      });
   for (const Key destination : stale)
     known_.at(destination).flocks = std::move(fresh.values[destination]);
   ByHost<Flocks> mine;
   for (const Key destination : std::views::keys(verdicts)) {
     if (known_.contains(destination)) {
-      mine.values[destination] = known_.at(destination).flocks;
+      Flocks& flocks = mine.values[destination] = known_.at(destination).flocks;
+      const auto is_below_bar = [&](const Timer& it) {
+        return it.bits < verdicts.at(destination).bar_of(circle_of(it.caller.source, destination));
+      };
+      for (std::vector<Timer>& it : std::views::values(flocks.by_port))
+        std::erase_if(it, is_below_bar);
+      std::erase_if(flocks.by_port, [](const auto& it) { return it.second.empty(); });
     } else if (callers.sure().values.contains(destination)) {
       mine.values[destination] = callers.sure().values.at(destination);
     }
@@ -230,11 +266,10 @@ BeaconSurvey::Result BeaconSurvey::judge(Team& team, const FibreReader& reader,
                                          CallerCounter& callers, Suspects suspects) {
   Run run{team, reader, callers, suspects.are_estimates_current};
   std::vector<Key>& waiting = suspects.own;
-  for (const Tracks& tracks : std::views::values(suspects.moving.values)) {
+  for (const Addresses& tracks : std::views::values(suspects.moving.values)) {
     for (const Track& track : tracks.all) waiting.push_back(track.destination);
   }
   make_distinct(waiting);
-  ByHost<Tracks> moving = sum(team, suspects.moving);
   for (bool is_last = false; !is_last;) {
     const Turn turn =
         take_turn(team, waiting, kPolicy.most_targets, std::exchange(suspects.listed, {}));
@@ -242,7 +277,7 @@ BeaconSurvey::Result BeaconSurvey::judge(Team& team, const FibreReader& reader,
     std::erase_if(waiting, [&](Key it) { return std::ranges::binary_search(turn.hosts, it); });
     if (!turn.hosts.empty()) judge_turn(run, turn.hosts);
   }
-  add_moving(std::move(moving), run.lonely, reader.terms, run.result.beacons);
+  if (suspects.are_estimates_current) run.add_moving_in_turns(suspects.moving);
   std::ranges::sort(run.result.read);
   return std::move(run.result);
 }
@@ -254,14 +289,15 @@ std::set<Key> put_off_doubtful(Team& team, const FibreReader& reader,
   std::vector<Key> sources;
   std::ranges::transform(rays, std::back_inserter(sources), &Ray::source);
   const tensor::LabelSet wanted = reader.set_of(kSrc, sources);
-  const std::vector<tensor::Labels>& labels = reader.labels;
   std::vector<RayWidths> by_slot(thread_count());
   parallel_for(reader.store.tiles().size(), [&](size_t i, int slot) {
-    reader.read(reader.store.tiles()[i], {kSrc, &wanted}, [&](const Fibre& fibre) {
-      if (!timer_of(fibre, labels[kHour], reader.terms.bin_seconds)) return;
-      for (const Ray& ray :
-           rays_of(labels[kSrc][fibre.src], labels[kDst][fibre.dst], labels[kPort][fibre.port])) {
-        if (rays.contains(ray)) ++by_slot[slot].widths[ray];
+    reader.read(i, &wanted, [&](const Bundle& bundle) {
+      for (const Fibre& fibre : bundle.fibres) {
+        if (!timer_of(fibre, reader.terms.bin_seconds)) continue;
+        for (const Ray& ray :
+             rays_of(bundle.source, bundle.host_of(fibre), bundle.port_of(fibre))) {
+          if (rays.contains(ray)) ++by_slot[slot].widths[ray];
+        }
       }
     });
   });

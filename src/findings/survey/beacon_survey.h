@@ -3,8 +3,8 @@
 // Judges the destinations that workers suspect. Their estimates settle most, which are crowded. The
 // fibres to the others are read, counted, and read again for the callers that meet the rule.
 
+#include "findings/rules/moving.h"
 #include "findings/survey/caller_counter.h"
-#include "findings/survey/clues.h"
 
 namespace tidecp::findings {
 
@@ -14,7 +14,7 @@ class BeaconSurvey {
   struct Suspects {
     std::vector<Key> own;               // This worker's.
     std::set<Key> listed;               // The root's.
-    ByHost<Tracks> moving;              // This worker's candidates, by source.
+    ByHost<Addresses> moving;           // This worker's candidates, by source.
     bool are_estimates_current = true;  // Otherwise crowded destinations are left unjudged.
   };
 
@@ -36,8 +36,9 @@ class BeaconSurvey {
 
   struct Known {
     TargetCounts counts;
-    std::optional<Verdict> verdict;  // That which `flocks` meet.
     Flocks flocks;
+    bool has_all_steady = false;     // Otherwise `flocks` are only those
+    std::optional<Verdict> verdict;  // that meet this.
   };
 
   ByHost<TargetCounts> count(const FibreReader& reader, CallerCounter& callers,
@@ -47,6 +48,7 @@ class BeaconSurvey {
   void judge_turn(Run& run, std::span<const Key> destinations);
 
   std::map<Key, Known> known_;
+  size_t kept_ = 0;  // The callers that those have got.
 };
 
 // Collective. The root's beacons are only some, and their callers' other fibres may show them to be

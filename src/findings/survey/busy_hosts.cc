@@ -8,16 +8,19 @@
 #include "flows/schema.h"
 #include "flows/unsure.h"
 #include "tensor/run.h"
+#include "tensor/table.h"
 
 namespace tidecp::findings {
 namespace {
 
 using flows::kDst;
+using flows::kHour;
 using flows::kPort;
 using flows::kSrc;
 
 using Marks = BusyHosts::Marks;
 
+constexpr size_t kRowsAtOnce = 4 * tensor::kBlockCells;
 constexpr uint16_t kTopRank = 4095;
 
 // Marks keep the counts of the port with the highest rank. Clients are likeliest on everyday ones.
@@ -34,105 +37,213 @@ Marks marks_of(uint64_t caller, Key port, double flows) {
   return {bit(caller), bit(mix(port.low) + count), rank_of(port), bit(count % 4)};
 }
 
-void mark(Marks& marks, Marks more) {
-  const std::atomic_ref shared(marks);
-  for (Marks before = shared.load(std::memory_order_relaxed);;) {
-    Marks sum = more.rank > before.rank ? more : before;
-    if (more.rank == before.rank) sum.counts |= more.counts;
-    sum.callers = before.callers | more.callers;
-    sum.looks = before.looks | more.looks;
-    if (sum == before || shared.compare_exchange_weak(before, sum, std::memory_order_relaxed))
-      return;
+Marks joined(Marks a, Marks b) {
+  Marks sum{static_cast<uint8_t>(a.callers | b.callers), static_cast<uint8_t>(a.looks | b.looks),
+            std::max(a.rank, b.rank)};
+  sum.counts = (a.rank == sum.rank ? a.counts : 0) | (b.rank == sum.rank ? b.counts : 0);
+  return sum;
+}
+
+Marks load(Marks& marks) { return std::atomic_ref(marks).load(std::memory_order_relaxed); }
+
+// Returns the sum.
+Marks add_to(Marks& marks, Marks more) {
+  for (Marks before = load(marks);;) {
+    const Marks sum = joined(before, more);
+    if (std::bit_cast<uint32_t>(sum) == std::bit_cast<uint32_t>(before) ||
+        std::atomic_ref(marks).compare_exchange_weak(before, sum, std::memory_order_relaxed))
+      return sum;
   }
 }
 
-bool is_busy(Marks marks) {
+bool has_many(uint8_t bits) { return std::popcount(bits) >= kPolicy.callers_of_busy_host; }
+static_assert(kPolicy.callers_of_busy_host > kPolicy.most_fibres_of_address);
+
+bool are_busy(Marks marks) {
   const int counts = std::popcount<unsigned>(marks.counts);
   const bool is_everyday =
       marks.rank + kPolicy.everyday_ports.size() >= kTopRank && marks.rank < kTopRank;
-  return std::popcount(marks.callers) >= kPolicy.callers_of_busy_host &&
-         ((std::popcount(marks.looks) >= kPolicy.callers_of_busy_host && counts > 1) ||
-          (is_everyday && counts > 2));
+  return has_many(marks.callers) &&
+         ((has_many(marks.looks) && counts > 1) || (is_everyday && counts > 2));
+}
+
+// Only a heavy cell outranks the highest port, and that has every count.
+bool are_busy_for_good(Marks marks) {
+  return (int{marks.rank + 1 >= kTopRank} & int{has_many(marks.callers)} &
+          int{has_many(marks.looks)} & int{std::popcount<unsigned>(marks.counts) > 1}) != 0;
 }
 
 }  // namespace
 
-size_t BusyHosts::spot_of(tensor::Index destination, uint64_t circle) const {
-  if (shared_ == 0) return shared_ + destination;
-  return mix(circle << 32 | destination) & (shared_ - 1);
+size_t BusyHosts::circles_for(const tensor::CellStore& store, const Terms& terms) {
+  sources_.update(store.labels()[kSrc]);
+  destinations_.update(store.labels()[kDst]);
+  if (!sources_.has_any()) return 0;
+  const size_t wanted =
+      std::min<size_t>(store.nonzeros(), terms.bytes_of_one_use() / sizeof(Marks));
+  return std::bit_floor(wanted + (1 << 17));
 }
 
-void BusyHosts::count(const tensor::Run& run, std::span<const tensor::Labels> labels) {
-  tensor::Run::Pieces buffer;
-  std::optional<tensor::Index> source;
-  bool is_good = false;
-  Key caller;
-  uint64_t of_caller = 0;
-  for (size_t block = 0; block < run.blocks(); ++block) {
-    run.read_ahead(block);
-    const std::span pieces = run.decode(block, buffer);
-    for (const tensor::Piece& it : pieces) __builtin_prefetch(&callers_[shared_ + it.cell[kDst]]);
-    for (const auto& [cell, before, flows] : pieces) {
-      if (std::exchange(source, cell[kSrc]) != cell[kSrc]) {
-        caller = labels[kSrc][cell[kSrc]];
-        is_good = known_good_.contains(caller);
-        of_caller = hash(caller);
-      }
-      const Key port = labels[kPort][cell[kPort]];
-      if (is_good || flows <= 0 || flows::is_unsure(port)) continue;
-      const Marks bits = marks_of(of_caller, port, flows);
-      const tensor::Index host = cell[kDst];
-      const uint64_t circle = site_of(caller) == 0 ? 0 : circle_of(caller, known_[host]);
-      mark(callers_[shared_ + host], bits);
-      if (shared_ > 0) mark(callers_[spot_of(host, circle)], bits);
+void BusyHosts::Generation::resize(size_t hosts, size_t circles) {
+  by_host.resize(hosts, Marks());
+  settled.words.resize(hosts / 32 + 1);
+  by_circle.resize(circles, Marks());
+}
+
+void BusyHosts::Generation::mark(tensor::Index destination, Marks marks) {
+  if (are_busy_for_good(add_to(by_host[destination], marks)) && by_circle.empty()) {
+    std::atomic_ref(settled.words[destination / 32])
+        .fetch_or(1U << destination % 32, std::memory_order_relaxed);
+  }
+}
+
+void BusyHosts::start(const tensor::CellStore& store, const Terms& terms) {
+  *this = {};
+  known_ = store.labels()[kDst];
+  known_good_ = terms.known_good.hosts();
+  stored_ = store.nonzeros();
+  circles_ = circles_for(store, terms);
+  generations_.resize(1);
+  if (const std::map<Key, int64_t> bins = store.nonzeros_by_time(); !bins.empty())
+    oldest_bin_ = bins.begin()->first.low;
+  span_seconds_ = (terms.retained_bins + 1) / 2 * terms.bin_seconds;
+  if (oldest_bin_ && span_seconds_ > 0) generations_.push_back({*oldest_bin_ + span_seconds_});
+  for (Generation& it : generations_) it.resize(known_.size(), circles_);
+}
+
+// Returns false if too little would be left. Expired clients must hide no scan, so it forgets
+// early. That makes no more difference than a few times as many workers do.
+bool BusyHosts::age(const tensor::CellStore& store, const Terms& terms) {
+  const std::map<Key, int64_t> bins = store.nonzeros_by_time();
+  if (bins.empty() || !oldest_bin_) return false;
+  const uint64_t oldest = bins.begin()->first.low;
+  if (oldest <= *oldest_bin_) {
+    oldest_bin_ = std::max(oldest, generations_.front().first_bin);
+    return true;
+  }
+  const uint64_t young = generations_.back().first_bin;
+  int64_t left = 0;
+  for (const auto [bin, cells] : bins) left += bin.low >= young ? cells : 0;
+  if (generations_.size() == 1 || oldest > young) return false;
+  if (store.nonzeros() <= terms.most_reread_cells || left < store.nonzeros() / 4) return false;
+  generations_.front() = std::exchange(generations_.back(), {young + span_seconds_});
+  oldest_bin_ = young;
+  return true;
+}
+
+void BusyHosts::renumber(const tensor::CellStore& store) {
+  const std::vector<tensor::Index> indexes = store.indexes_of(kDst, known_.to_vector());
+  known_ = store.labels()[kDst];
+  for (Generation& generation : generations_) {
+    const tensor::Buffer<Marks> old = std::exchange(generation.by_host, {});
+    generation.settled = {};
+    generation.resize(known_.size(), circles_);
+    for (size_t i = 0; i < old.size(); ++i) {
+      if (indexes[i] < known_.size()) generation.mark(indexes[i], old[i]);
     }
   }
 }
 
-void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& changes,
-                       const Terms& terms) {
-  const Networks& known_good = terms.known_good.hosts();
-  const std::vector<tensor::Labels> labels = store.labels();
-  const tensor::Labels& destinations = labels[kDst];
-  const auto stored = static_cast<uint64_t>(store.nonzeros());
-  sources_.update(labels[kSrc]);
-  const size_t shared =
-      sources_.has_any()
-          ? std::bit_floor(std::min(stored, terms.bytes_of_one_use() / sizeof(Marks)) + (1 << 17))
-          : 0;
-  counted_ += changes.pieces();
-  const std::map<Key, int64_t> bins = store.nonzeros_by_time();
-  const bool has_expired = oldest_bin_ && !bins.contains(*oldest_bin_);
-  oldest_bin_ = bins.empty() ? std::nullopt : std::optional(bins.begin()->first);
-  // Tiles that move in bring cells that were not counted, and others take counted ones away.
-  const bool is_current = !has_expired && destinations.agrees_with(known_) &&
-                          counted_ >= stored - stored / 4 && counted_ <= 3 * stored &&
-                          known_good == known_good_ && shared <= shared_ &&
-                          (changes.empty() || changes.labels(kDst).agrees_with(destinations));
-  if (!is_current) {
-    callers_.clear();
-    shared_ = shared;
+// Takes the indexes that the store now has. Returns false if its cells have to be counted anew.
+bool BusyHosts::follow(const tensor::CellStore& store, const Terms& terms) {
+  if (terms.known_good.hosts() != known_good_ || circles_for(store, terms) > circles_ ||
+      !age(store, terms))
+    return false;
+  const tensor::Labels destinations = store.labels()[kDst];
+  if (!knows(destinations)) renumber(store);
+  if (destinations.size() > known_.size()) known_ = destinations;
+  for (Generation& it : generations_) it.resize(known_.size(), circles_);
+  return true;
+}
+
+// The hash is of the key, so that it outlasts a renumbering.
+size_t BusyHosts::spot_of(tensor::Index destination, uint64_t circle) const {
+  return hash(known_[destination], circle) & (circles_ - 1);
+}
+
+void BusyHosts::mark(Generation& generation, tensor::Index destination, Key caller, Marks marks) {
+  generation.mark(destination, marks);
+  if (!has_sites()) return;
+  add_to(generation.by_circle[spot_of(destination, circle_of(caller, known_[destination]))], marks);
+}
+
+void BusyHosts::count(const tensor::Table& cells, std::span<const tensor::Labels> labels) {
+  const auto& index = cells.index;
+  std::array<std::pair<uint32_t, Generation*>, kRowsAtOnce> open;
+  size_t size = 0;
+  std::optional<tensor::Index> bin;
+  Generation* generation = nullptr;
+  for (uint32_t row = 0; row < cells.size(); ++row) {
+    if (std::exchange(bin, index[kHour][row]) != index[kHour][row]) {
+      generation = nullptr;
+      for (Generation& it : generations_) {
+        if (labels[kHour][*bin].low >= it.first_bin) generation = &it;
+      }
+    }
+    if (generation == nullptr || index[kDst][row] >= known_.size()) continue;
+    open[size] = {row, generation};
+    size += int{!generation->is_settled(index[kDst][row])};
   }
-  callers_.resize(shared_ + destinations.size());
-  known_ = destinations;
-  known_good_ = known_good;
-  if (is_current) {
-    for (const tensor::RunPointer& run : changes.runs()) count(*run, changes.labels());
-    return;
+  for (const auto [row, own] : std::span(open).first(size)) {
+    __builtin_prefetch(&own->by_host[index[kDst][row]], 1);
+    labels[kSrc].prefetch(index[kSrc][row]);
   }
-  counted_ = stored;
-  const tensor::Cells all = store.cells();
-  parallel_for(all.parts(), [&](size_t part, int /*slot*/) {
-    all.read_part(part, [&](const tensor::Run& run) { count(run, labels); });
+  for (const auto [row, own] : std::span(open).first(size)) {
+    const Key caller = labels[kSrc][index[kSrc][row]];
+    const Key port = labels[kPort][index[kPort][row]];
+    if (cells.after[row] <= 0 || flows::is_unsure(port)) continue;
+    if (!known_good_.empty() && known_good_.contains(caller)) continue;
+    mark(*own, index[kDst][row], caller, marks_of(hash(caller), port, cells.after[row]));
+  }
+}
+
+void BusyHosts::add(const tensor::Cells& cells, const tensor::CellStore& store) {
+  if (cells.empty()) return;
+  const std::vector<tensor::Index> own =
+      knows(cells.labels(kDst)) ? std::vector<tensor::Index>()
+                                : store.indexes_of(kDst, cells.labels(kDst).to_vector());
+  const auto count_table = [&](tensor::Table& table) {
+    if (!own.empty()) tensor::translate(own.data(), table.index[kDst]);
+    count(table, cells.labels());
+  };
+  parallel_for(cells.parts(), [&](size_t part, int /*slot*/) {
+    cells.read_part(part, [&](const tensor::Run& run) {
+      run.for_each_table(count_table, kRowsAtOnce / tensor::kBlockCells);
+    });
   });
 }
 
-bool BusyHosts::contains(tensor::Index destination, uint64_t circle) const {
-  Marks marks = callers_[shared_ + destination];
-  const Marks of_circle = callers_[spot_of(destination, circle)];
-  marks.callers &= of_circle.callers;
-  marks.looks &= of_circle.looks;
-  return is_busy(marks) && is_busy(of_circle);
+void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& changes,
+                       const Terms& terms) {
+  const int64_t stored = store.nonzeros();
+  uncounted_ += std::max<int64_t>(stored - std::exchange(stored_, stored) - changes.nonzeros(), 0);
+  if (uncounted_ <= stored / 4 && follow(store, terms)) return add(changes, store);
+  start(store, terms);
+  add(store.cells(), store);
+}
+
+// Its own, and those of the circle.
+std::pair<Marks, Marks> BusyHosts::marks_at(tensor::Index destination, uint64_t circle) const {
+  Marks own;
+  Marks of_circle;
+  for (Generation& it : generations_) {
+    own = joined(own, load(it.by_host[destination]));
+    if (has_sites())
+      of_circle = joined(of_circle, load(it.by_circle[spot_of(destination, circle)]));
+  }
+  if (!has_sites()) return {own, own};
+  own.callers &= of_circle.callers;
+  own.looks &= of_circle.looks;
+  return {own, of_circle};
+}
+
+bool BusyHosts::is_busy(tensor::Index destination, uint64_t circle) const {
+  const auto [own, of_circle] = marks_at(destination, circle);
+  return are_busy(own) && are_busy(of_circle);
+}
+
+bool BusyHosts::has_many_callers(tensor::Index destination, uint64_t circle) const {
+  return is_settled(destination) || has_many(marks_at(destination, circle).first.callers);
 }
 
 }  // namespace tidecp::findings

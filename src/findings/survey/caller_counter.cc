@@ -9,50 +9,65 @@
 namespace tidecp::findings {
 
 using flows::kDst;
-using flows::kHour;
 using std::memory_order_relaxed;
 
-std::optional<Timer> caller_of(const FibreReader& reader, const Fibre& fibre, double least_bits) {
-  const Beats beats = beats_of(fibre, reader.labels[kHour]);
-  std::optional<Timer> timer = timer_of(beats, reader.terms.bin_seconds);
+std::optional<Timer> caller_of(const Bundle& bundle, const Fibre& fibre, const Terms& terms,
+                               double least_bits) {
+  std::optional<Timer> timer = timer_of(fibre, terms.bin_seconds);
   if (!timer || timer->bits < least_bits) return std::nullopt;
-  timer->caller.source = reader.labels[flows::kSrc][fibre.src];
-  timer->caller.bins = bins_of(beats, reader.terms.bin_seconds);
-  timer->caller.is_probe =
-      is_probe(beats, reader.labels[flows::kPort][fibre.port], reader.terms.retained_bins);
+  timer->caller.source = bundle.source;
+  timer->caller.bins = bins_of(fibre.beats, terms.bin_seconds);
+  timer->caller.is_probe = is_probe(fibre.beats, bundle.port_of(fibre), terms.retained_bins);
   return timer;
 }
 
+inline bool is_hopeless(const Fibre& fibre, uint64_t newest_bin, uint64_t bin_seconds) {
+  const auto bins = static_cast<int64_t>(fibre.beats.size());
+  const auto age = static_cast<int64_t>(newest_bin - fibre.beats.front().bin);
+  return (int{bins > kPolicy.steady_bins} & int{fibre.flows >= kPolicy.steady_flows}) |
+         int{bins * static_cast<int64_t>(bin_seconds) < kPolicy.steady_share * age};
+}
+
 // Threads that race may lose a stranger, which is much cheaper than to prevent it.
-void CallerCounter::Intake::add(const Fibre& fibre) {
-  const std::vector<tensor::Labels>& labels = reader_.labels;
-  __builtin_prefetch(&counter_.hopeless_[fibre.coming_dst], 1);
-  if (std::exchange(source_, fibre.src) != fibre.src)
-    source_is_sited_ = site_of(labels[flows::kSrc][fibre.src]) != 0;
-  if (source_is_sited_) {
-    const std::atomic_ref word(counter_.shared_.words[fibre.dst / 32]);
-    const uint32_t bit = 1U << fibre.dst % 32;
-    if ((word.load(memory_order_relaxed) & bit) == 0 && site_of(labels[kDst][fibre.dst]) == 0)
+std::span<const Neighbourhood> CallerCounter::Intake::add(const Bundle& bundle) {
+  constexpr size_t kFibresAhead = 16;
+  const std::span fibres = bundle.fibres;
+  Host* const hosts = counter_.hosts_.data();
+  near_.resize(fibres.size());
+  const uint64_t bin_seconds = counter_.bin_seconds_;
+  const uint64_t newest_bin = counter_.newest_bin_;
+  for (size_t i = 0; i < fibres.size(); ++i) {
+    __builtin_prefetch(&hosts[fibres[std::min(i + kFibresAhead, fibres.size() - 1)].host]);
+    const Fibre& fibre = fibres[i];
+    near_[i] = hosts[fibre.host].near;
+    if (const std::optional<Timer> timer = timer_of(fibre, bin_seconds)) {
+      ++steady_[fibre.host];
+      if (timer->bits >= kPolicy.sure_bits &&
+          std::atomic_ref(counter_.sure_count_)++ < counter_.most_sure_) {
+        sure_.values[bundle.host_of(fibre)].by_port[bundle.port_of(fibre)].push_back(
+            *caller_of(bundle, fibre, reader_.terms, 0));
+      }
+    } else if (!is_recount_) {
+      const std::atomic_ref count(hosts[fibre.host].hopeless);
+      const uint16_t before = count.load(memory_order_relaxed);
+      const bool counts = findings::is_hopeless(fibre, newest_bin, bin_seconds);
+      count.store(before + (int{counts} & int{before < UINT16_MAX}), memory_order_relaxed);
+    }
+  }
+  if (site_of(bundle.source) == 0) return near_;
+  for (const Fibre& fibre : fibres) {
+    const std::atomic_ref word(counter_.shared_.words[fibre.host / 32]);
+    const uint32_t bit = 1U << fibre.host % 32;
+    if ((word.load(memory_order_relaxed) & bit) == 0 && site_of(bundle.host_of(fibre)) == 0)
       word |= bit;
   }
-  if (const std::optional<Timer> timer = timer_of(fibre, labels[kHour], counter_.bin_seconds_)) {
-    ++steady_[fibre.dst];
-    if (timer->bits >= kPolicy.sure_bits &&
-        std::atomic_ref(counter_.sure_count_)++ < counter_.most_sure_) {
-      Flocks& flocks = sure_.values[labels[kDst][fibre.dst]];
-      flocks.by_port[labels[flows::kPort][fibre.port]].push_back(*caller_of(reader_, fibre, 0));
-    }
-  } else if (!is_recount_ && counter_.is_hopeless(fibre, labels[kHour])) {
-    const std::atomic_ref count(counter_.hopeless_[fibre.dst]);
-    if (const uint16_t before = count.load(memory_order_relaxed); before < UINT16_MAX)
-      count.store(before + 1, memory_order_relaxed);
-  }
+  return near_;
 }
 
 void CallerCounter::Intake::finish() {
   for (const auto& [destination, count] : steady_) {
     counter_.steady_[destination] += count;
-    uint16_t& hopeless = counter_.hopeless_[destination];
+    uint16_t& hopeless = counter_.hosts_[destination].hopeless;
     if (is_recount_) hopeless -= std::min<uint32_t>(hopeless, count);
   }
   counter_.sure_.add(std::exchange(sure_, {}));
@@ -61,8 +76,9 @@ void CallerCounter::Intake::finish() {
 void CallerCounter::prepare(const FibreReader& reader) {
   if (!reader.labels[kDst].agrees_with(destinations_)) *this = {};
   destinations_ = reader.labels[kDst];
-  hopeless_.reserve(destinations_.size());
-  hopeless_.resize(destinations_.size());
+  hosts_.reserve(destinations_.size());
+  while (hosts_.size() < destinations_.size())
+    hosts_.push_back({0, Neighbourhood::of(destinations_[hosts_.size()])});
   shared_.words.resize(destinations_.size() / 32 + 1);
   bin_seconds_ = reader.terms.bin_seconds;
   newest_bin_ = KnownTimes::of(reader.store.nonzeros_by_time()).last;
@@ -88,12 +104,8 @@ void CallerCounter::forget(Key source, std::span<const Key> destinations) {
   }
 }
 
-bool CallerCounter::is_hopeless(const Fibre& fibre, const tensor::Labels& bins) const {
-  if (fibre.cells.size() > kPolicy.steady_bins && fibre.flows() >= kPolicy.steady_flows)
-    return true;
-  uint64_t first = newest_bin_;
-  for (const Fibre::Cell& cell : fibre.cells) first = std::min(first, bins[cell.bin].low);
-  return fibre.cells.size() * bin_seconds_ < kPolicy.steady_share * (newest_bin_ - first);
+bool CallerCounter::is_hopeless(const Fibre& fibre) const {
+  return findings::is_hopeless(fibre, newest_bin_, bin_seconds_);
 }
 
 void CallerCounter::Estimate::add(const Estimate& other) {
@@ -103,7 +115,7 @@ void CallerCounter::Estimate::add(const Estimate& other) {
 
 CallerCounter::Estimate CallerCounter::estimate(tensor::Index destination) const {
   const auto steady = steady_.find(destination);
-  Estimate it{{steady == steady_.end() ? 0 : steady->second, hopeless_[destination]}};
+  Estimate it{{steady == steady_.end() ? 0 : steady->second, hosts_[destination].hopeless}};
   it.needs_reading =
       shared_.contains(destination) || (it.calls.steady > 0 && sure_count_ > most_sure_);
   if (const auto sure = sure_.values.find(destinations_[destination]); sure != sure_.values.end()) {
@@ -128,7 +140,7 @@ std::vector<Key> CallerCounter::suspects() const {
 
 void CallerCounter::correct(tensor::Index destination, uint64_t steady, uint64_t hopeless) {
   steady_[destination] = steady;
-  hopeless_[destination] = std::min<uint64_t>(hopeless, UINT16_MAX);
+  hosts_[destination].hopeless = std::min<uint64_t>(hopeless, UINT16_MAX);
 }
 
 }  // namespace tidecp::findings

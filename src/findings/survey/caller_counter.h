@@ -4,11 +4,13 @@
 
 #include "findings/rules/beacons.h"
 #include "findings/survey/fibre_reader.h"
+#include "findings/survey/outline.h"
 
 namespace tidecp::findings {
 
 // A fibre as one of a beacon's callers, unless it is not steady or has under `least_bits`.
-std::optional<Timer> caller_of(const FibreReader& reader, const Fibre& fibre, double least_bits);
+std::optional<Timer> caller_of(const Bundle& bundle, const Fibre& fibre, const Terms& terms,
+                               double least_bits);
 
 // What one worker's passes over its sources have shown of each destination. It counts too few
 // strangers and too many steady callers, if it errs, so what it takes for crowded surely is.
@@ -21,7 +23,8 @@ class CallerCounter {
     Intake(CallerCounter& counter, const FibreReader& reader, bool is_recount)
         : counter_(counter), reader_(reader), is_recount_(is_recount) {}
 
-    void add(const Fibre& fibre);
+    // Returns those of the fibres, until the next call. They lie beside the counts.
+    std::span<const Neighbourhood> add(const Bundle& bundle);
 
     // Gives the counter the rest of what it has counted. Only one thread may do so at a time.
     void finish();
@@ -32,8 +35,7 @@ class CallerCounter {
     bool is_recount_;
     absl::flat_hash_map<tensor::Index, uint32_t> steady_;
     ByHost<Flocks> sure_;
-    std::optional<tensor::Index> source_;  // Of the last fibre.
-    bool source_is_sited_ = false;
+    std::vector<Neighbourhood> near_;
   };
 
   // Call it before all else in a survey. It forgets all if the labels have other indexes.
@@ -58,6 +60,9 @@ class CallerCounter {
   Estimate estimate(tensor::Index destination) const;
 
   const ByHost<Flocks>& sure() const { return sure_; }
+  // What an Intake looks at for each fibre, by its destination.
+  const uint32_t* table() const { return reinterpret_cast<const uint32_t*>(hosts_.data()); }
+
   uint64_t newest_bin() const { return newest_bin_; }
 
   // Takes these exact counts in place of its own.
@@ -65,16 +70,22 @@ class CallerCounter {
 
   // Of a fibre that is not steady: whether it has shown enough of itself, or has missed too many
   // bins. A young botnet's other fibres must not make its destination crowded.
-  bool is_hopeless(const Fibre& fibre, const tensor::Labels& bins) const;
+  bool is_hopeless(const Fibre& fibre) const;
 
  private:
+  struct Host {
+    uint16_t hopeless;
+    Neighbourhood near;
+  };
+  static_assert(sizeof(Host) == sizeof(uint32_t));
+
   void forget(const Networks& sources, Flocks& flocks);
 
   tensor::Labels destinations_;
   uint64_t bin_seconds_ = 0;
   uint64_t newest_bin_ = 0;
-  std::vector<uint16_t> hopeless_;  // By destination.
-  tensor::LabelSet shared_;         // The public ones that have a caller at a site.
+  tensor::Buffer<Host> hosts_;
+  tensor::LabelSet shared_;  // The public ones that have a caller at a site.
   absl::flat_hash_map<tensor::Index, uint32_t> steady_;
   ByHost<Flocks> sure_;
   size_t sure_count_ = 0;  // Of all that were found, of which `most_sure_` are kept.

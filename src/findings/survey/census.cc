@@ -1,23 +1,81 @@
 #include "findings/survey/census.h"
 
-#include <deque>
-#include <ranges>
-
 #include "base/parallel.h"
+#include "findings/runs.h"
+#include "findings/survey/screen.h"
+#include "flows/unsure.h"
 
 namespace tidecp::findings {
 
 using flows::kDst;
 using flows::kSrc;
 
-// What one thread finds in one tile.
-struct Census::Finds {
-  size_t room_for_clues;  // In bytes.
-  ScanSurvey::Finds scans;
-  std::map<Key, Clues> clues;
-  std::vector<Key> unkept;
-  ByHost<Tracks> tracks;
+// One thread's part in the pass. It borrows its arguments.
+class alignas(64) Census::Pass {
+ public:
+  Pass(Census& census, const FibreReader& reader, bool is_recount)
+      : callers(census.callers_, reader, is_recount),
+        census_(census),
+        reader_(reader),
+        screen_(reader, census.busy_.has_sited_hosts()) {}
+
+  void read_narrow(size_t tile, const tensor::LabelSet* sources, std::span<const Position> wide) {
+    const auto take = [&](Screened& it) {
+      if (it.may_scan) suspects.push_back({it.source, it.index, {tile}, 1, it.cells});
+      if (!it.leads.empty()) candidates[it.source].leads = std::move(it.leads);
+    };
+    reader_.read_narrow(tile, sources, wide, census_.callers_.table(), [&](const Bundle& bundle) {
+      screen_.add(bundle, callers.add(bundle), take);
+      if (bundle.source != source_) finish_addresses();
+      source_ = bundle.source;
+      add_addresses(bundle, census_.busy_, reader_.terms, addresses_);
+    });
+    screen_.finish(take);
+    finish_addresses();
+  }
+
+  CallerCounter::Intake callers;
+  std::vector<Part> suspects;  // Of scans.
+  std::map<Key, Candidate> candidates;
+
+ private:
+  // A source with leads gets its clues when it is read again.
+  void finish_addresses() {
+    if (addresses_.all.size() >= 2) {
+      Clues clues{moving_candidates(source_, addresses_.all, reader_.terms.bin_seconds)};
+      if (!clues.moving.empty()) {
+        Candidate& candidate = candidates[source_];
+        if (candidate.leads.empty() && census_.take_room(clues, reader_.terms))
+          candidate.clues = std::move(clues);
+      }
+    }
+    addresses_.all.clear();
+  }
+
+  Census& census_;
+  const FibreReader& reader_;
+  Screen screen_;
+  Key source_;           // Of the last bundle,
+  Addresses addresses_;  // and its addresses.
 };
+
+size_t Census::Clues::bytes() const {
+  size_t bytes = 0;
+  for (const Track& it : moving) bytes += sizeof it + it.beats.size() * sizeof(Beat);
+  for (const auto& [target, it] : shares) {
+    bytes += 3 * sizeof it;
+    for (const auto& bin : it.bins) bytes += sizeof bin + bin.second.packed.size();
+  }
+  return bytes;
+}
+
+// Any thread may call it.
+bool Census::take_room(const Clues& clues, const Terms& terms) {
+  const std::atomic_ref kept(clue_bytes_);
+  if (clues.bytes() > 0 && kept + clues.bytes() > terms.bytes_of_one_use()) return false;
+  kept += clues.bytes();
+  return true;
+}
 
 bool Census::leads_to(const Basis& now, const tensor::Cells& changes) const {
   const auto agree = [](const tensor::Labels& a, const tensor::Labels& b) {
@@ -46,50 +104,20 @@ std::set<Key> Census::amend_large_sources(const FibreReader& reader, const tenso
   std::map<Key, std::map<Endpoint, double>> changed;  // With the flows that each fibre has gained.
   const tensor::Entries entries = changes.entries();
   for (size_t i = 0; i < entries.size(); ++i) {
-    if (flows::is_unsure(entries.keys[flows::kPort][i])) continue;
-    const auto it = tracks_.values.find(entries.keys[kSrc][i]);
-    if (it != tracks_.values.end() && it->second.size != Tracks::Size::kSmall)
-      changed[it->first][{entries.keys[kDst][i], entries.keys[flows::kPort][i]}] +=
-          entries.counts[i];
+    const Key source = entries.keys[kSrc][i];
+    const Key port = entries.keys[flows::kPort][i];
+    if (!flows::is_unsure(port) && scans_.is_large(source, reader.terms))
+      changed[source][{entries.keys[kDst][i], port}] += entries.counts[i];
   }
   std::set<Key> amended;
   for (const auto& [source, gains] : changed) {
-    const auto endpoints = std::views::keys(gains);
-    const std::vector fibres(endpoints.begin(), endpoints.end());
-    if (!scans_.amend({reader, busy_}, source, fibres)) continue;
-    amended.insert(source);
-    std::vector<Key> hosts;
-    std::ranges::transform(fibres, std::back_inserter(hosts), &Endpoint::host);
-    make_distinct(hosts);
-    callers_.forget(source, hosts);
     std::vector by_slot(thread_count(), CallerCounter::Intake(callers_, reader, true));
-    std::vector<Tracks> renewed(thread_count());
-    reader.read_destinations(hosts, source, [&](int slot, const Fibre& it) {
-      by_slot[slot].add(it);
-      Track track = track_of(it, reader.labels, busy_);
-      if (reader.terms.known_good.covers(source, track.destination, track.port)) return;
-      // A fibre votes once, as it begins. Sums of fractions depend a little on their order.
-      const auto gain = gains.find({track.destination, track.port});
-      if (gain != gains.end() && track.flows() <= gain->second * (1 + 1e-12))
-        renewed[slot].votes.add(track.destination, track.port);
-      renewed[slot].all.push_back(std::move(track));
-    });
+    const auto recount = [&](int slot, const Bundle& it) { by_slot[slot].add(it); };
+    std::vector<Key> hosts;
+    std::ranges::transform(std::views::keys(gains), std::back_inserter(hosts), &Endpoint::host);
+    callers_.forget(source, hosts);
+    if (scans_.amend({reader, busy_}, source, gains, recount)) amended.insert(source);
     for (CallerCounter::Intake& it : by_slot) it.finish();
-    Tracks& tracks = tracks_.values.at(source);
-    std::erase_if(tracks.all, [&](const Track& it) {
-      return std::ranges::binary_search(hosts, it.destination);
-    });
-    std::map<Key, uint64_t> ports;
-    for (const Tracks& some : renewed) {
-      for (const Track& it : some.all) ++ports[it.destination];
-    }
-    for (Tracks& some : renewed) {
-      some.size = Tracks::Size::kLarge;
-      std::erase_if(some.all, [&](const Track& it) {
-        return ports[it.destination] > kPolicy.most_fibres_of_address;
-      });
-      tracks.add(some);
-    }
   }
   return amended;
 }
@@ -99,13 +127,11 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
   for (const tensor::Tile& tile : reader.store.tiles()) now.tiles.push_back(tile.range);
   const bool is_recount = changes != nullptr && leads_to(now, *changes);
   std::optional<BusyHosts> adopted = std::exchange(adopted_, {});
-  const std::atomic<bool>* const stop = stop_;
-  if (!is_recount) *this = {};
-  stop_ = stop;
+  if (!is_recount) stop_ = std::exchange(*this, {}).stop_;
+  const bool lacks_changes = is_recount && !adopted;
   if (adopted) busy_ = *std::move(adopted);
+  busy_.update(reader.store, lacks_changes ? *changes : tensor::Cells(), reader.terms);
   basis_ = std::move(now);
-  crowds_.update(reader.labels[kDst]);
-  busy_.update(reader.store, is_recount ? *changes : tensor::Cells(), reader.terms);
   callers_.prepare(reader);
   if (!is_recount) {
     count(reader, nullptr);
@@ -116,141 +142,146 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
     const Networks sources = Networks::of({}, keys);
     scans_.forget(sources);
     callers_.forget(sources);
-    std::erase_if(unkept_, [&](Key it) { return sources.contains(it); });
     for (const Key source : keys) {
-      clues_.erase(source);
-      tracks_.values.erase(source);
+      if (const auto known = candidates_.extract(source); known && known.mapped().clues)
+        clue_bytes_ -= known.mapped().clues->bytes();
     }
     const tensor::LabelSet selected = reader.set_of(kSrc, keys);
     count(reader, &selected);
   }
-  if (stop_ != nullptr && *stop_) basis_.reset();
+  if (is_stopped()) basis_.reset();
   return is_recount;
 }
 
 void Census::count(const FibreReader& reader, const tensor::LabelSet* sources) {
-  const size_t tiles = reader.store.tiles().size();
-  std::vector by_tile(tiles, Finds{reader.terms.bytes_of_one_use() / std::max<size_t>(tiles, 1)});
-  std::vector by_slot(thread_count(), CallerCounter::Intake(callers_, reader, sources != nullptr));
-  parallel_for(tiles, [&](size_t i, int slot) {
-    if (stop_ == nullptr || !*stop_) count(reader, i, sources, by_tile[i], by_slot[slot]);
+  std::deque<Pass> by_slot;
+  while (by_slot.size() < thread_count()) by_slot.emplace_back(*this, reader, sources != nullptr);
+  const std::vector<Position> wide = reader.wide_slices();
+  parallel_for(reader.store.tiles().size(), [&](size_t tile, int slot) {
+    if (!is_stopped()) by_slot[slot].read_narrow(tile, sources, wide);
   });
-  for (CallerCounter::Intake& it : by_slot) it.finish();
-  for (Finds& finds : by_tile) {
-    scans_.add(std::move(finds.scans));
-    clues_.merge(finds.clues);
-    std::ranges::copy(finds.unkept, std::back_inserter(unkept_));
-    tracks_.add(finds.tracks);
+  const tensor::Labels& all = reader.labels[kSrc];
+  for (tensor::Index source = 0; source < all.size() && !wide.empty(); ++source) {
+    if (sources != nullptr && !sources->contains(source)) continue;
+    if (!std::ranges::binary_search(wide, slice_of(all[source]).first) || is_stopped()) continue;
+    scans_.add_shared({reader, busy_}, Part::of(reader, source),
+                      [&](int slot, const Bundle& it) { by_slot[slot].callers.add(it); });
   }
+  if (is_stopped()) return;
+
+  std::vector<Part> suspects;
+  std::vector<Key> unread;
+  for (; !by_slot.empty(); by_slot.pop_back()) {
+    Pass& pass = by_slot.back();
+    pass.callers.finish();
+    std::ranges::move(pass.suspects, std::back_inserter(suspects));
+    for (const auto& [source, it] : pass.candidates) {
+      if (!it.clues) unread.push_back(source);
+    }
+    candidates_.merge(pass.candidates);
+  }
+  std::ranges::sort(suspects, {}, &Part::source);
+  scans_.add_own({reader, busy_}, suspects);
+
+  keep_clues(reader, unread);
 }
 
-void Census::count(const FibreReader& reader, size_t tile, const tensor::LabelSet* sources,
-                   Finds& finds, CallerCounter::Intake& callers) {
-  const SourceCounter counter(reader, busy_);
-  Screen screen(reader.labels, reader.store.tiles()[tile].nonzeros(), crowds_);
-  ClueFinder finder(reader.labels, busy_, reader.terms);
-  reader.for_each_piece(tile, [&](const tensor::Tile& piece) {
-    std::optional<tensor::Index> source;
-    const auto finish = [&] {
-      if (!source) return;
-      finds.scans.add(counter, tile, piece.range, *source, screen.finish());
-      const Key key = reader.labels[kSrc][*source];
-      if (const double share = share_of(key, piece.range); share < 1) {
-        finds.tracks.values[key].add(finder.take_tracks(share));
-      } else if (Clues own = finder.take_clues(key); own.empty()) {
-        return;
-      } else if (own.bytes() > finds.room_for_clues) {
-        finds.unkept.push_back(key);
-      } else {
-        finds.room_for_clues -= own.bytes();
-        finds.clues[key] = std::move(own);
-      }
-    };
-    reader.read(piece, {kSrc, sources}, [&](const Fibre& fibre) {
-      if (fibre.src != source) finish();
-      source = fibre.src;
-      screen.add(fibre);
-      finder.add(fibre);
-      callers.add(fibre);
+void Census::keep_clues(const FibreReader& reader, std::span<const Key> sources) {
+  if (sources.empty()) return;
+  const tensor::LabelSet selected = reader.set_of(kSrc, sources);
+  parallel_for(reader.store.tiles().size(), [&](size_t tile, int /*slot*/) {
+    read_clues(reader, tile, selected, [&](Key source, Clues clues) {
+      if (take_room(clues, reader.terms)) candidates_.at(source) = {.clues = std::move(clues)};
     });
-    finish();
   });
+  std::erase_if(candidates_,
+                [](const auto& it) { return it.second.clues && it.second.clues->bytes() == 0; });
 }
 
-Scans Census::scans(Team& team, const FibreReader& reader) {
-  return scans_.finish(team, {reader, busy_}).scans;
-}
-
-void Census::for_each_clue(const FibreReader& reader,
-                           absl::FunctionRef<void(Key, const Clues&)> visit) const {
-  for (const auto* some : {&joined_clues_, &clues_}) {
-    for (const auto& [source, clues] : *some) visit(source, clues);
-  }
-  if (unkept_.empty()) return;
-  const tensor::LabelSet selected = reader.set_of(kSrc, unkept_);
-  ClueFinder finder(reader.labels, busy_, reader.terms);
+void Census::read_clues(const FibreReader& reader, size_t tile, const tensor::LabelSet& sources,
+                        ClueVisitor visitor) const {
+  const Terms& terms = reader.terms;
   std::optional<Key> source;
+  Addresses addresses;
+  Probings probings;
   const auto finish = [&] {
-    if (source) visit(*source, finder.take_clues(*source));
+    if (!source) return;
+    visitor(*source,
+            {moving_candidates(*source, std::exchange(addresses, {}).all, terms.bin_seconds),
+             shares_among(*source, candidates_.at(*source).leads, std::exchange(probings, {}))});
   };
-  for (size_t tile = 0; tile < reader.store.tiles().size(); ++tile) {
-    reader.for_each_piece(tile, [&](const tensor::Tile& piece) {
-      reader.read(piece, {kSrc, &selected}, [&](const Fibre& fibre) {
-        if (reader.labels[kSrc][fibre.src] != source) finish();
-        source = reader.labels[kSrc][fibre.src];
-        finder.add(fibre);
-      });
-    });
-  }
+  reader.read_narrow(tile, &sources, {}, nullptr, [&](const Bundle& bundle) {
+    if (bundle.source != source) finish();
+    source = bundle.source;
+    add_addresses(bundle, busy_, terms, addresses);
+    follow(candidates_.at(bundle.source).leads, bundle, terms, probings);
+  });
   finish();
 }
 
-Scans Census::distributed_scans(Team& team, const FibreReader& reader) {
-  joined_clues_.clear();
-  for (const auto& [source, tracks] : sum(team, tracks_).values)
-    joined_clues_[source] = clues_of(source, tracks, reader.terms);
+void Census::for_each_clue(const FibreReader& reader,
+                           absl::FunctionRef<void(Key, const Clues&)> visitor) const {
+  std::vector<Key> unkept;
+  for (const auto& [source, it] : candidates_)
+    it.clues ? visitor(source, *it.clues) : unkept.push_back(source);
+  if (unkept.empty()) return;
+  const tensor::LabelSet selected = reader.set_of(kSrc, unkept);
+  for (size_t tile = 0; tile < reader.store.tiles().size(); ++tile)
+    read_clues(reader, tile, selected, visitor);
+}
+
+// `shared` are the root's leads of the shared sources.
+Scans Census::distributed_scans(Team& team, const FibreReader& reader,
+                                const std::map<Key, Leads>& shared) const {
   std::map<Subject, CrewSize> crews;
   for_each_clue(reader, [&](Key /*source*/, const Clues& it) {
     for (const auto& [target, share] : it.shares) crews[target].add({1, share.fibres});
-    for (const auto& [target, lead] : it.leads) crews[target].add({1, lead.most});
   });
+  for (const Leads& leads : std::views::values(shared)) {
+    for (const auto& [target, lead] : leads) crews[target].add({1, lead.most});
+  }
   Scans scans;
   const std::vector<Subject> targets = choose_targets(team, crews, scans.crowded_out);
   if (targets.empty()) return scans;
 
   std::vector<const Shares*> shares;
   std::deque<Shares> read_again;
-  std::map<Key, Leads> own_leads;
-  std::map<Key, Leads> joined_leads;
   for_each_clue(reader, [&](Key source, const Clues& it) {
-    const bool is_joined = joined_clues_.contains(source);
-    if (Leads leads = leads_for(targets, it.leads); !leads.empty())
-      (is_joined ? joined_leads : own_leads)[source] = std::move(leads);
-    if (is_joined || clues_.contains(source)) return shares.push_back(&it.shares);
+    if (candidates_.at(source).clues) return shares.push_back(&it.shares);
     for (const auto& share : it.shares) {
       if (std::ranges::binary_search(targets, share.first))
         shares.push_back(&read_again.emplace_back(Shares{share}));
     }
   });
-  const auto judge = [&](const std::map<Key, Leads>& leads, const Probings& probings) {
-    for (const auto& [source, it] : probings.values)
-      shares.push_back(&read_again.emplace_back(shares_among(source, leads.at(source), it)));
-  };
-  judge(own_leads, follow(own_leads, reader, busy_));
-  joined_leads = team.agree(joined_leads);
-  if (!joined_leads.empty()) judge(joined_leads, sum(team, follow(joined_leads, reader, busy_)));
+
+  std::map<Key, Leads> needed;
+  for (const auto& [source, leads] : shared) {
+    if (Leads some = leads_for(targets, leads); !some.empty()) needed[source] = std::move(some);
+  }
+  needed = team.agree(needed);
+  if (!needed.empty()) {
+    for (const auto& [source, it] : sum(team, follow(needed, reader)).values)
+      shares.push_back(&read_again.emplace_back(shares_among(source, needed.at(source), it)));
+  }
   scans.found = findings::distributed_scans(team, targets, shares);
   return scans;
 }
 
-ByHost<Tracks> Census::moving(const FibreReader& reader, size_t most) const {
-  ByHost<Tracks> candidates;
+Census::Found Census::judge(Team& team, const FibreReader& reader) {
+  ScanSurvey::Result counted = scans_.finish(team, {reader, busy_});
+  Found found{std::move(counted.scans)};
+  std::map<Key, Leads> leads;
+  for (const auto& [source, it] : counted.shared.values) {
+    leads[source] = it.outline.leads();
+    if (auto own = moving_candidates(source, it.addresses.all, reader.terms.bin_seconds);
+        !own.empty())
+      found.moving.values[source] = {std::move(own)};
+  }
+  found.scans.add(distributed_scans(team, reader, leads));
   for_each_clue(reader, [&](Key source, const Clues& it) {
-    if (it.moving.empty() || it.moving.size() > most) return;
-    most -= it.moving.size();
-    candidates.values[source] = {it.moving};
+    if (!it.moving.empty()) found.moving.values[source] = {it.moving};
   });
-  return candidates;
+  return found;
 }
 
 }  // namespace tidecp::findings

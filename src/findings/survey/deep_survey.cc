@@ -54,13 +54,10 @@ Surveyed DeepSurveyor::survey_all(Team& team, const tensor::CellStore& store, co
     recounts_ = {};
     return {.scope = {std::vector<Key>()}};
   }
-  DeltaTeam for_scans(team, messages_[0]);
-  DeltaTeam for_shares(team, messages_[1]);
-  DeltaTeam for_beacons(team, messages_[2]);
-  DeltaTeam for_held(team, messages_[3]);
-  Scans scans = census_.scans(for_scans, reader);
-  scans.add(census_.distributed_scans(for_shares, reader));
-  ByHost<Tracks> moving = census_.moving(reader, kPolicy.most_tracks_of_all / team.size());
+  DeltaTeam for_sources(team, messages_[0]);
+  DeltaTeam for_beacons(team, messages_[1]);
+  DeltaTeam for_held(team, messages_[2]);
+  auto [scans, moving] = census_.judge(for_sources, reader);
   moving.add(held_addresses(for_held, reader, census_.busy(), book));
   recounts_.forget(for_held, knows_changes ? changes : nullptr);
   hold_scans(for_held, {reader, census_.busy()}, book, {}, scans, recounts_);

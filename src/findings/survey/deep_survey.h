@@ -31,7 +31,7 @@ class DeepSurveyor {
   Census census_;
   BeaconSurvey beacons_;
   Recounts recounts_;
-  std::array<DeltaTeam::Memory, 4> messages_;  // Of each stage of a full survey.
+  std::array<DeltaTeam::Memory, 3> messages_;  // Of each stage of a full survey.
   std::map<Key, uint64_t> undecided_;  // The root's, each with the bin in which it was named.
 };
 

@@ -9,13 +9,10 @@
 #include "findings/rules/likeness.h"
 #include "findings/rules/moving.h"
 #include "findings/rules/scans.h"
-#include "findings/survey/read_tracks.h"
 
 namespace tidecp::findings {
 namespace {
 
-using flows::kDst;
-using flows::kPort;
 using flows::kSrc;
 
 // Their tallies have every target, on each worker and again on the root.
@@ -52,15 +49,10 @@ Targets targets_of(const Finding& scan) {
 
 Tally count(const SourceCounter& counter, Key source, const Targets& targets,
             const SourceCounter::IsHeld& is_held) {
-  const tensor::CellStore& store = counter.reader().store;
-  Part part{source, store.indexes_of(kSrc, std::array{source}).front()};
-  if (part.index == tensor::Dictionary::kAbsent) return {};
-  const Range slice = slice_of(part.source);
-  for (size_t i = 0; i < store.tiles().size(); ++i) {
-    const Range range = store.tiles()[i].range;
-    if (range.first <= slice.last && slice.first <= range.last) part.tiles.push_back(i);
-  }
-  return counter.count(part, targets, SourceCounter::Keep::kAll, is_held);
+  const tensor::Index index = counter.reader().store.indexes_of(kSrc, std::array{source}).front();
+  if (index == tensor::Dictionary::kAbsent) return {};
+  return counter.count({source, index, counter.reader().tiles_of(source)}, targets,
+                       SourceCounter::Keep::kAll, is_held);
 }
 
 Targets without(Targets targets, const Targets& others) {
@@ -374,9 +366,10 @@ std::vector<Finding> recount_crews(Team& team, const SourceCounter& counter, con
     add_sources(hold.listed);
     if (hold.found) add_sources(*hold.found);
   }
-  const auto is_wanted = [&](Key source, const Fibre& fibre) {
-    const Key host = reader.labels[kDst][fibre.dst];
-    const Key port = reader.labels[kPort][fibre.port];
+  const auto is_wanted = [&](const Bundle& bundle, const Fibre& fibre) {
+    const Key source = bundle.source;
+    const Key host = bundle.host_of(fibre);
+    const Key port = bundle.port_of(fibre);
     return std::ranges::any_of(by_source.at(source),
                                [&](const Subject& it) { return aims_at(it, host, port); }) &&
            !terms.known_good.covers(source, host, port);
@@ -387,8 +380,8 @@ std::vector<Finding> recount_crews(Team& team, const SourceCounter& counter, con
       crews.values[target].add(source, tracks, holds.at(target), terms);
   };
   const auto sources = std::views::keys(by_source);
-  const auto mine = read_tracks<Crews>(
-      reader, counter.busy(), std::vector(sources.begin(), sources.end()), is_wanted, summarize);
+  const auto mine =
+      read_tracks<Crews>(reader, std::vector(sources.begin(), sources.end()), is_wanted, summarize);
   std::vector<Finding> scans;
   for (const auto& [target, crew] : sum(team, mine).values) {
     if (auto scan = scan_of(target, crew, holds.at(target))) scans.push_back(*std::move(scan));
@@ -477,8 +470,8 @@ void hold_scans(Team& team, const SourceCounter& counter, const Book& book, cons
   scans.add(std::move(recounted));
 }
 
-ByHost<Tracks> held_addresses(Team& team, const FibreReader& reader, const BusyHosts& busy,
-                              const Book& book) {
+ByHost<Addresses> held_addresses(Team& team, const FibreReader& reader, const BusyHosts& busy,
+                                 const Book& book) {
   std::map<Endpoint, std::vector<Key>> listed;  // By source and port.
   for (const Packed& it : book.current()) {
     if (!team.is_root() || it.kind != Kind::kBeacon || it.subject().port.high == 0) continue;
@@ -488,16 +481,16 @@ ByHost<Tracks> held_addresses(Team& team, const FibreReader& reader, const BusyH
   listed = team.agree(listed);
   std::vector<Key> sources;
   for (const Endpoint& it : std::views::keys(listed)) sources.push_back(it.host);
-  const auto is_wanted = [&](Key source, const Fibre& it) {
-    return may_be_moving(it.cells.size(), it.flows()) &&
-           listed.contains({source, reader.labels[kPort][it.port]});
+  const auto is_wanted = [&](const Bundle& bundle, const Fibre& it) {
+    return may_be_address(bundle, it, busy) && listed.contains({bundle.source, bundle.port_of(it)});
   };
-  const auto summarize = [&](Key source, std::vector<Track> tracks, ByHost<Tracks>& candidates) {
+  const auto summarize = [&](Key source, std::vector<Track> tracks, ByHost<Addresses>& candidates) {
     for (Track& it : tracks)
       it.is_listed = std::ranges::count(listed.at({source, it.port}), it.destination) > 0;
-    candidates.values[source].add({likeliest_addresses(source, tracks, reader.terms.bin_seconds)});
+    candidates.values[source].add({std::move(tracks)});
+    candidates.values[source].keep_likeliest(source, reader.terms.bin_seconds);
   };
-  return read_tracks<ByHost<Tracks>>(reader, busy, sources, is_wanted, summarize);
+  return read_tracks<ByHost<Addresses>>(reader, sources, is_wanted, summarize);
 }
 
 }  // namespace tidecp::findings

@@ -11,7 +11,6 @@
 // that the client ever calls.
 
 #include "findings/revise/compare.h"
-#include "findings/survey/clues.h"
 #include "findings/survey/source_counter.h"
 
 namespace tidecp::findings {
@@ -39,7 +38,7 @@ void hold_scans(Team& team, const SourceCounter& counter, const Book& book, cons
 
 // Collective. This worker's candidates for the moving beacons in the root's book. Their addresses
 // remain theirs, even once each has become a timer by itself.
-ByHost<Tracks> held_addresses(Team& team, const FibreReader& reader, const BusyHosts& busy,
-                              const Book& book);
+ByHost<Addresses> held_addresses(Team& team, const FibreReader& reader, const BusyHosts& busy,
+                                 const Book& book);
 
 }  // namespace tidecp::findings

@@ -1,61 +1,118 @@
 #include "findings/survey/scan_survey.h"
 
-#include <ranges>
-
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "findings/rules/scans.h"
+#include "findings/runs.h"
 #include "findings/sites.h"
 
 namespace tidecp::findings {
 namespace {
 
 using Keep = SourceCounter::Keep;
-using Measured = std::pair<Aim, Widths::Width>;
+using Measured = std::pair<Aim, Width>;
 
-// Cuts the longest lists of aims until all fit the room, and sorts each.
-void fit(ByHost<Nomination>& named, size_t room) {
+// The first message of each worker.
+struct Opening {
+  Scans scans;
+  ByHost<Nomination> shared;
+
+  void add(const Opening& other) {
+    scans.add(other.scans);
+    shared.add(other.shared);
+  }
+};
+
+// Cuts the longest lists of aims until all fit the room.
+void fit(std::map<Key, std::vector<Aim>>& by_source, size_t room) {
   std::vector<std::vector<Aim>*> lists;
-  for (Nomination& it : std::views::values(named.values)) lists.push_back(&it.aims);
+  for (std::vector<Aim>& it : std::views::values(by_source)) lists.push_back(&it);
   std::ranges::stable_sort(lists, {}, [](const auto* it) { return it->size(); });
   for (size_t left = lists.size(); std::vector<Aim> * aims : lists) {
-    aims->resize(std::min(aims->size(), room / left--));
-    room -= aims->size();
-    std::ranges::sort(*aims);
+    aims->resize(std::min(aims->size(), std::max<size_t>(room / left--, 1)));
+    room -= std::min(room, aims->size());
   }
+}
+
+Targets targets_of(Key source, const Outline& outline, std::span<const Aim> wide) {
+  // A port scan may be what outvotes the scattered probes.
+  const bool has_victim = std::ranges::any_of(wide, [](const Aim& it) { return !it.port; });
+  Targets targets = has_victim || outline.may_scatter() ? outline.scattered(source) : Targets();
+  for (const auto& [host, port] : wide) {
+    if (port) {
+      targets.ports[{0, *port}].networks.insert(host);
+    } else {
+      targets.destinations[host] = Targets::kAnyFlows;
+    }
+  }
+  return targets;
+}
+
+// A turn sends and receives what one use of memory allows, if the source is dealt evenly.
+Deal deal_of(const Outline& outline, size_t workers, const Terms& terms) {
+  constexpr size_t kBytesOfFibre = 64;
+  constexpr size_t kMostBytes = size_t{256} << 20;
+  Deal deal{.fibres_by_site = outline.fibres_by_site()};
+  const auto counts = std::views::values(deal.fibres_by_site);
+  const uint64_t fibres = std::reduce(counts.begin(), counts.end());
+  const size_t bytes = std::clamp<size_t>(terms.bytes_of_one_use(), 1 << 20, kMostBytes);
+  deal.turns += fibres / std::min<size_t>(workers, 8) * kBytesOfFibre / bytes;
+  return deal;
+}
+
+void add_leading_hosts(const Outline& outline, std::vector<Aim>& aims) {
+  for (const Key host : outline.leading_hosts()) aims.push_back({host});
+  make_distinct(aims);
+}
+
+// Of a source that is not shared.
+std::vector<Packed> scans_of(const SourceCounter& counter, const Part& part) {
+  Nomination named = counter.nominate(part);
+  if (!named.is_complete()) {
+    SoloTeam alone;
+    named.aims = counter.wide_aims(alone, part.source, &part,
+                                   deal_of(named.outline, 1, counter.reader().terms));
+  }
+  add_leading_hosts(named.outline, named.aims);
+  if (named.aims.size() > kPolicy.least_nominees) {
+    named.aims = counter.measure(part, named.aims)
+                     .sift(part.source, named.aims, named.outline.fibres_by_site());
+    named.aims.resize(std::min(named.aims.size(), kPolicy.most_aims));
+  }
+  Targets targets = targets_of(part.source, named.outline, named.aims);
+  if (!targets.empty()) targets = judge(part.source, counter.count(part, targets, Keep::kNone));
+  if (targets.empty()) return {};
+  return describe_scans(part.source, targets, counter.count(part, targets, Keep::kAll));
 }
 
 }  // namespace
 
-void ScanSurvey::Finds::add(const SourceCounter& counter, size_t tile, Range piece,
-                            tensor::Index source, Screen::Result screened, bool abandoned) {
-  const Key key = counter.reader().labels[flows::kSrc][source];
-  const bool is_whole = !abandoned && share_of(key, piece) == 1;
-  if (is_whole && !screened.is_suspect) return;
-  const double share = share_of(key, counter.reader().store.tiles()[tile].range);
-  Part part{key, source, {tile}, share, screened.fibres, screened.may_span_sites, abandoned};
-  if (!is_whole) return parts.push_back(std::move(part));
-
-  Nomination named = counter.nominate(part);
-  if (named.aims.size() > kPolicy.least_nominees) counter.measure(part, named.aims).sift(named);
-  Targets targets = targets_of(named);
-  if (!targets.empty()) targets = judge(key, counter.count(part, targets, Keep::kNone));
-  if (targets.empty()) return;
-  scans.add({describe_scans(key, targets, counter.count(part, targets, Keep::kAll))});
+// A few at a time, since only the best are kept.
+void ScanSurvey::add_own(const SourceCounter& counter, std::span<const Part> parts) {
+  constexpr size_t kAtOnce = 1 << 14;
+  for (size_t first = 0; first < parts.size(); first += kAtOnce) {
+    std::vector<std::vector<Packed>> found(std::min(kAtOnce, parts.size() - first));
+    parallel_for(found.size(),
+                 [&](size_t i, int /*slot*/) { found[i] = scans_of(counter, parts[first + i]); });
+    for (std::vector<Packed>& it : found) scans_.add({std::move(it)});
+  }
 }
 
-void ScanSurvey::add(Finds finds) {
-  scans_.add(std::move(finds.scans));
-  for (const Part& more : finds.parts) {
-    const auto [place, is_new] = shared_.try_emplace(more.source, Shared{more});
-    if (is_new) continue;
-    Part& part = place->second.part;
-    part.fibres += more.fibres;
-    part.abandoned |= more.abandoned;
-    if (part.tiles.back() == more.tiles.front()) continue;
-    part.tiles.push_back(more.tiles.front());
-    part.share += more.share;
-  }
+// A worker may have hundreds of whole sources that are too large for a narrow slice. Only the few
+// that are far larger keep all of their ports.
+void ScanSurvey::add_shared(const SourceCounter& counter, const Part& part,
+                            FibreReader::SlotVisitor visitor) {
+  Shared source{part, counter.nominate(part, visitor)};
+  if (source.nomination.outline.fibres_by_site().empty() && source.nomination.aims.empty() &&
+      !counter.reader().terms.known_good.has_scopes(part.source))
+    return;
+  source.is_pruned = part.share == 1 && part.cells < 4 * counter.reader().terms.piece_cells;
+  if (source.is_pruned) source.nomination.outline.prune();
+  shared_[part.source] = std::move(source);
+}
+
+void ScanSurvey::abandon(const Part& part) {
+  shared_[part.source] = {part, {.listings = Nomination::kAbandoned}};
 }
 
 void ScanSurvey::forget(const Networks& sources) {
@@ -63,55 +120,66 @@ void ScanSurvey::forget(const Networks& sources) {
   std::erase_if(shared_, [&](const auto& it) { return sources.contains(it.first); });
 }
 
-bool ScanSurvey::amend(const SourceCounter& counter, Key source, std::span<const Endpoint> fibres) {
+bool ScanSurvey::is_large(Key source, const Terms& terms) const {
+  const auto known = shared_.find(source);
+  return known != shared_.end() && !known->second.is_pruned &&
+         known->second.part.cells >= terms.least_amended_cells;
+}
+
+bool ScanSurvey::amend(const SourceCounter& counter, Key source,
+                       const std::map<Endpoint, double>& gains, FibreReader::SlotVisitor visitor) {
+  const FibreReader& reader = counter.reader();
   Shared& known = shared_.at(source);
-  const Part& part = known.part;
-  if (part.fibres < counter.reader().terms.least_amended_fibres || !known.nomination ||
-      fibres.size() >= std::min<double>(known.nomination->margin, kPolicy.most_amended_fibres)) {
-    return false;
-  }
+  if (known.amended + gains.size() > kPolicy.most_amended_fibres) return false;
+  std::vector<Key> hosts;
   std::vector<Aim> aims;
-  for (const auto& [host, port] : fibres) {
+  for (const auto& [host, port] : std::views::keys(gains)) {
     const std::array keys{source, host, port};
     const Position position =
         cell_position(flows::kFlowModes, Atom::kFibre, [&](int mode) { return keys.at(mode); });
-    const auto holds = [&](size_t tile) {
-      return counter.reader().store.tiles()[tile].range.contains(position);
-    };
-    if (site_of(source, host) != site_of(source) || std::ranges::none_of(part.tiles, holds))
-      return false;
+    const auto holds = [&](size_t it) { return reader.store.tiles()[it].range.contains(position); };
+    if (std::ranges::none_of(known.part.tiles, holds)) return false;
+    hosts.push_back(host);
     aims.insert(aims.end(), {{host}, {network_of(host), port.low}});
-    known.nomination->add_port(source, site_of(source), port);
   }
+  make_distinct(hosts);
   make_distinct(aims);
+
+  Nomination& named = known.nomination;
+  std::erase_if(named.addresses.all,
+                [&](const Track& it) { return std::ranges::binary_search(hosts, it.destination); });
+  std::vector<Nomination> by_slot(thread_count());
+  reader.read_destinations(hosts, source, [&](int slot, const Bundle& bundle) {
+    visitor(slot, bundle);
+    add_addresses(bundle, counter.busy(), reader.terms, by_slot[slot].addresses);
+    for (const Fibre& it : bundle.fibres) {
+      const Endpoint end{bundle.host_of(it), bundle.port_of(it)};
+      const auto gain = gains.find(end);
+      if (gain == gains.end() || reader.terms.known_good.covers(source, end.host, end.port))
+        continue;
+      // Sums of fractions depend a little on their order.
+      by_slot[slot].outline.amend(source, end, it.flows <= gain->second * (1 + 1e-12));
+    }
+  });
+  for (const Nomination& it : by_slot) named.add(it);
+  named.addresses.keep_likeliest(source, reader.terms.bin_seconds);
   std::erase_if(known.widths,
                 [&](const auto& it) { return std::ranges::binary_search(aims, it.first); });
-  const Widths widths = counter.measure_few(part, aims);
-  std::vector<Aim>& named = known.nomination->aims;
-  for (size_t i = 0; i < aims.size(); ++i) {
-    known.widths.emplace_back(aims[i], widths.all[i]);
-    if (widths.all[i].fibres >= (aims[i].port ? part.bar_of_block() : part.bar_of_host()) &&
-        std::ranges::find(named, aims[i]) == named.end()) {
-      named.push_back(aims[i]);
-    }
-  }
-  std::ranges::inplace_merge(known.widths, known.widths.end() - std::ssize(aims), {},
-                             &Measured::first);
-  known.nomination->margin -= fibres.size();
+  named.add({std::move(aims)});
+  known.amended += gains.size();
   known.counts = known.labels = {};
-  known.is_amended = true;
   return true;
 }
 
-// Collective. The sums of answer(source, question) for each source that the root has a question of.
+// Collective. The sums of answer_of(source, question). All members have the questions.
 template <class Answer, class Question>
-ByHost<Answer> ScanSurvey::ask(Team& team, const std::map<Key, Question>& of_root, auto answer) {
-  const std::map<Key, Question> questions = team.agree(of_root);
+ByHost<Answer> ScanSurvey::answer(Team& team, const std::map<Key, Question>& questions,
+                                  auto answer_of) {
   ByHost<Answer> mine;
   if (questions.empty()) return mine;
   for (const auto& [source, question] : questions) {
     const auto shared = shared_.find(source);
-    if (shared != shared_.end()) mine.values[source] = answer(shared->second, question);
+    if (shared != shared_.end()) mine.values[source] = answer_of(shared->second, question);
   }
   return sum(team, mine);
 }
@@ -125,7 +193,7 @@ Widths ScanSurvey::measure(const SourceCounter& counter, Shared& source,
   std::ranges::set_difference(aims, std::views::keys(known), std::back_inserter(unknown));
   if (!unknown.empty()) {
     const bool are_few = unknown.size() <= kPolicy.most_amended_fibres &&
-                         source.part.fibres >= counter.reader().terms.least_amended_fibres;
+                         source.part.cells >= counter.reader().terms.least_amended_cells;
     const Widths more =
         are_few ? counter.measure_few(source.part, unknown) : counter.measure(source.part, unknown);
     for (size_t i = 0; i < unknown.size(); ++i) known.emplace_back(unknown[i], more.all[i]);
@@ -135,68 +203,98 @@ Widths ScanSurvey::measure(const SourceCounter& counter, Shared& source,
   return {{widths.begin(), widths.end()}};
 }
 
-ByHost<Nomination> ScanSurvey::nominate(Team& team, const SourceCounter& counter) {
-  const size_t room = std::max(kPolicy.most_nominees_of_all / team.size(), kPolicy.least_nominees);
-  ByHost<Nomination> mine;
-  for (bool is_done = false; !is_done;) {
-    for (auto& [source, it] : shared_) {
-      if (!it.nomination)
-        it.nomination =
-            it.part.abandoned ? Nomination{.abandoned = true} : counter.nominate(it.part);
-      mine.values[source] = *it.nomination;
-    }
-    fit(mine, room);
-    // An amended list does not end with its weakest aims, so it is made anew if it has to be cut.
-    is_done = true;
-    for (auto& [source, it] : shared_) {
-      if (!it.is_amended || mine.values[source].aims.size() == it.nomination->aims.size()) continue;
-      it.nomination.reset();
-      it.is_amended = is_done = false;
-    }
+// The shortest lists get room first.
+ByHost<Nomination> ScanSurvey::nominations(size_t workers) {
+  std::multimap<size_t, Nomination*> by_size;
+  for (Shared& it : std::views::values(shared_)) {
+    if (it.nomination.listings == Nomination::kListed)
+      by_size.emplace(it.nomination.aims.size(), &it.nomination);
   }
-  return sum(team, mine);
+  const size_t room = std::max(kPolicy.most_nominees_of_all / workers, kPolicy.least_nominees);
+  for (size_t listed = 0; const auto [size, named] : by_size) {
+    listed += size;
+    if (listed <= room) continue;
+    named->aims = {};
+    named->listings = Nomination::kOverflowing;
+  }
+  ByHost<Nomination> mine;
+  for (const auto& [source, it] : shared_) mine.values[source] = it.nomination;
+  return mine;
+}
+
+// Collective. Completes the root's nominations, and gives every member their aims.
+ScanSurvey::Aims ScanSurvey::settle(Team& team, const SourceCounter& counter,
+                                    ByHost<Nomination>& named) {
+  std::pair<Aims, std::map<Key, Deal>> asked;
+  auto& [aims, deals] = asked;
+  for (const auto& [source, it] : named.values) {
+    if (!it.is_complete()) deals[source] = deal_of(it.outline, team.size(), counter.reader().terms);
+    std::vector<Aim> own = it.is_complete() ? it.aims : std::vector<Aim>();
+    add_leading_hosts(it.outline, own);
+    if (!own.empty()) aims[source] = std::move(own);
+  }
+  asked = team.agree(asked);
+  if (deals.empty()) return aims;
+
+  ByHost<Nomination> mine;
+  for (const auto& [source, deal] : deals) {
+    const Part* const part = shared_.contains(source) ? &shared_.at(source).part : nullptr;
+    mine.values[source].aims = counter.wide_aims(team, source, part, deal);
+  }
+  for (auto& [source, wide] : team.agree(sum(team, mine)).values) {
+    for (const Aim& it : wide.aims) aims[source].push_back(it);
+    if (!wide.aims.empty()) make_distinct(aims[source]);
+    if (!shared_.contains(source)) continue;
+    Nomination& own = shared_.at(source).nomination;
+    own.aims = std::move(wide.aims);
+    own.listings = Nomination::kSettled;
+  }
+  return aims;
 }
 
 std::map<Key, Targets> ScanSurvey::sift(Team& team, const SourceCounter& counter,
-                                        ByHost<Nomination> named) {
-  std::map<Key, std::vector<Aim>> aims;
-  for (const auto& [source, it] : named.values) {
-    if (!it.aims.empty()) aims[source] = it.aims;
-  }
+                                        ByHost<Nomination>& named) {
+  const Aims aims = settle(team, counter, named);
+  Aims wide;
   for (const auto& [source, widths] :
-       ask<Widths>(team, aims, std::bind_front(measure, std::cref(counter))).values) {
-    widths.sift(named.values.at(source));
+       answer<Widths>(team, aims, std::bind_front(measure, std::cref(counter))).values) {
+    wide[source] =
+        widths.sift(source, aims.at(source), named.values.at(source).outline.fibres_by_site());
   }
-  fit(named, kPolicy.most_nominees);
-  std::map<Key, Targets> wide;
+  fit(wide, kPolicy.most_aims);
+  std::map<Key, Targets> by_source;
   for (const auto& [source, it] : named.values) {
-    if (Targets targets = targets_of(it); !targets.empty()) wide[source] = std::move(targets);
+    if (Targets targets = targets_of(source, it.outline, wide[source]); !targets.empty())
+      by_source[source] = std::move(targets);
   }
-  return wide;
+  return by_source;
 }
 
 ScanSurvey::Result ScanSurvey::finish(Team& team, const SourceCounter& counter) {
-  const auto count = [&](const std::map<Key, Targets>& of_root, Keep keep) {
-    return ask<Tally>(team, of_root, [&](Shared& source, const Targets& targets) {
+  const auto count = [&](const std::map<Key, Targets>& questions, Keep keep) {
+    return answer<Tally>(team, questions, [&](Shared& source, const Targets& targets) {
       Memo& last = keep == Keep::kAll ? source.labels : source.counts;
       if (const uint64_t asked = checksum(wire::encode(targets)); last.targets != asked)
         last = {asked, counter.count(source.part, targets, keep)};
       return last.tally;
     });
   };
-  Result result{sum(team, scans_)};
-  ByHost<Nomination> named = nominate(team, counter);
-  for (const auto& [source, it] : named.values) {
-    if (it.abandoned) result.abandoned.push_back(source);
+
+  Opening all = sum(team, Opening{scans_, nominations(team.size())});
+  Result result{.scans = std::move(all.scans), .shared = std::move(all.shared)};
+  for (const auto& [source, it] : result.shared.values) {
+    if ((it.listings & Nomination::kAbandoned) != 0) result.abandoned.push_back(source);
   }
-  for (const Key source : result.abandoned) named.values.erase(source);
-  const std::map<Key, Targets> wide = sift(team, counter, std::move(named));
+  for (const Key source : result.abandoned) result.shared.values.erase(source);
+  const std::map<Key, Targets> wide = team.agree(sift(team, counter, result.shared));
+  if (wide.empty()) return result;
+
   std::map<Key, Targets> scanned;
   for (const auto& [source, tally] : count(wide, Keep::kNone).values) {
     if (Targets targets = judge(source, tally); !targets.empty())
       scanned[source] = std::move(targets);
   }
-  for (const auto& [source, tally] : count(scanned, Keep::kAll).values)
+  for (const auto& [source, tally] : count(team.agree(scanned), Keep::kAll).values)
     result.scans.add({describe_scans(source, scanned.at(source), tally)});
   return result;
 }

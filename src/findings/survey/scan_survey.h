@@ -1,10 +1,9 @@
 #pragma once
 
-// Counts the scans of sources. One that lies in a single tile is judged there. For the others, the
-// workers name what might be scanned, all measure that, all count what is wide enough, and then all
-// list what the root found to be.
+// Counts the scans of sources. One in a narrow slice is judged by its worker. The others are
+// *shared*: the workers name what might be scanned, all measure that, all count what is wide
+// enough, and then all list what the root found to be.
 
-#include "findings/survey/screen.h"
 #include "findings/survey/source_counter.h"
 
 namespace tidecp::findings {
@@ -16,26 +15,30 @@ class ScanSurvey {
   struct Result {
     Scans scans;
     std::vector<Key> abandoned;  // Ascending.
+    ByHost<Nomination> shared;
   };
 
-  // What one thread finds in one tile.
-  struct Finds {
-    Scans scans;              // Of the sources that lie in one of its pieces.
-    std::vector<Part> parts;  // Of the others.
+  // Judges some sources of narrow slices, on all threads.
+  void add_own(const SourceCounter& counter, std::span<const Part> parts);
 
-    // Takes a source that has fibres in a piece of the tile.
-    void add(const SourceCounter& counter, size_t tile, Range piece, tensor::Index source,
-             Screen::Result screened, bool abandoned = false);
-  };
+  // Reads a shared source on all threads, and passes each bundle to the visitor.
+  void add_shared(const SourceCounter& counter, const Part& part, FibreReader::SlotVisitor visitor);
 
-  void add(Finds finds);
+  // Leaves a source unjudged on all workers.
+  void abandon(const Part& part);
+
   void forget(const Networks& sources);
 
-  // Takes note that these fibres of a large source are new or have grown, and reads only what they
-  // aim at. If it returns false, the source has to be forgotten and added anew.
-  bool amend(const SourceCounter& counter, Key source, std::span<const Endpoint> fibres);
+  // Whether that is a shared source with so many cells that it is worth amending.
+  bool is_large(Key source, const Terms& terms) const;
 
-  // Those of the sources that lie in one tile.
+  // Takes note of the flows that these fibres of such a source have gained, and reads only the
+  // fibres to their hosts, which it also passes to the visitor. If it returns false, it has read
+  // nothing, and the source has to be forgotten and added anew.
+  bool amend(const SourceCounter& counter, Key source, const std::map<Endpoint, double>& gains,
+             FibreReader::SlotVisitor visitor);
+
+  // Those of the sources that are not shared.
   const Scans& own_scans() const { return scans_; }
 
   // Collective. Only the root's result means anything.
@@ -50,21 +53,25 @@ class ScanSurvey {
 
   struct Shared {
     Part part;
-    std::optional<Nomination> nomination;
-    std::vector<std::pair<Aim, Widths::Width>> widths;  // Those that still hold, ascending.
-    bool is_amended = false;
+    Nomination nomination;
+    bool is_pruned = false;
+    std::vector<std::pair<Aim, Width>> widths;  // Those that still hold, ascending.
+    size_t amended = 0;                         // Fibres, since the nomination was made.
     Memo counts;
     Memo labels;
   };
 
+  using Aims = std::map<Key, std::vector<Aim>>;  // By source.
+
   template <class Answer, class Question>
-  ByHost<Answer> ask(Team& team, const std::map<Key, Question>& of_root, auto answer);
+  ByHost<Answer> answer(Team& team, const std::map<Key, Question>& questions, auto answer_of);
   static Widths measure(const SourceCounter& counter, Shared& source, std::span<const Aim> aims);
-  ByHost<Nomination> nominate(Team& team, const SourceCounter& counter);
-  std::map<Key, Targets> sift(Team& team, const SourceCounter& counter, ByHost<Nomination> named);
+  ByHost<Nomination> nominations(size_t workers);
+  Aims settle(Team& team, const SourceCounter& counter, ByHost<Nomination>& named);
+  std::map<Key, Targets> sift(Team& team, const SourceCounter& counter, ByHost<Nomination>& named);
 
   Scans scans_;
-  std::map<Key, Shared> shared_;  // The other sources.
+  std::map<Key, Shared> shared_;
 };
 
 }  // namespace tidecp::findings

@@ -1,56 +1,47 @@
 #include "findings/survey/screen.h"
 
-#include <bit>
-
-#include "findings/finding.h"
-#include "findings/policy.h"
-#include "findings/sites.h"
-
 namespace tidecp::findings {
-namespace {
 
-bool may_scatter(const PortVotes& votes) {
-  const auto is_wide = [](const auto& it) {
-    return it.first >= kPolicy.scattered_hosts_on(it.second);
-  };
-  return std::ranges::any_of(votes.by_site(), [&](const auto& site) {
-    return site.second.margin <= 0 && std::ranges::any_of(site.second.leaders, is_wide);
-  });
+void Screen::count_blocks(const Bundle& bundle, std::span<const Neighbourhood> near) {
+  constexpr size_t kCountersOfLargeSource = size_t{1} << 16;
+  const std::span fibres = bundle.fibres;
+  if (bundle.is_whole && fibres.size() < kPolicy.hosts_in_network) return;
+  if (blocks_.empty())
+    blocks_.resize(bundle.is_whole ? std::bit_ceil(fibres.size()) / 2 : kCountersOfLargeSource);
+  const int shift = 64 - std::countr_zero(blocks_.size());
+  uint8_t* const blocks = blocks_.data();
+  bool is_dense = false;
+  for (size_t i = 0; i < fibres.size(); ++i) {
+    const uint64_t key = uint64_t{fibres[i].port} << 16 | std::bit_cast<uint16_t>(near[i]);
+    uint8_t& hosts = blocks[key * 0x9e3779b97f4a7c15 >> shift];
+    is_dense |= (hosts += uint8_t{is_light(fibres[i])}) >= kPolicy.hosts_in_network;
+  }
+  open_.may_scan |= is_dense;
 }
 
-}  // namespace
-
-Screen::Screen(std::span<const tensor::Labels> labels, size_t fibres, const Crowds& crowds)
-    : labels_(labels), crowds_(crowds), density_(std::bit_ceil(fibres / 8 + 64)) {}
-
-void Screen::add(const Fibre& fibre) {
-  labels_[flows::kDst].prefetch(fibre.coming_dst);
-  if (fibres_ == 0)
-    may_span_sites_ = crowds_.has_sites() && site_of(labels_[flows::kSrc][fibre.src]) == 0;
-  if (fibres_++ == 0 || fibre.dst != destination_) ports_ = 0;
-  destination_ = fibre.dst;
-  most_ports_ = std::max(most_ports_, ++ports_);
-  votes_.add(may_span_sites_ ? site_of(labels_[flows::kDst][fibre.dst]) : 0,
-             labels_[flows::kPort][fibre.port], fibre);
-  if (!crowds_.contains(fibre.dst)) return;
-
-  const uint64_t spot =
-      hash(network_of(labels_[flows::kDst][fibre.dst]), uint64_t{fibre.src} << 32 | fibre.port);
-  uint8_t& density = density_[spot & (density_.size() - 1)];
-  if (density < kPolicy.hosts_in_network - Crowds::kUnmarked) ++density;
-  is_dense_ |= density == kPolicy.hosts_in_network - Crowds::kUnmarked;
+void Screen::add(const Bundle& bundle, std::span<const Neighbourhood> near, Visitor visitor) {
+  if (bundle.source_index != open_.index) finish(visitor);
+  if (bundle.is_whole && bundle.fibres.size() < kPolicy.ports_of_share) return;
+  open_.source = bundle.source;
+  open_.index = bundle.source_index;
+  open_.cells += bundle.cells;
+  widest_ = std::max(widest_, outliner_.add(bundle, near, draft_));
+  count_blocks(bundle, near);
 }
 
-Screen::Result Screen::finish() {
-  const bool scatters = fibres_ >= kPolicy.scattered_hosts && may_scatter(votes_);
-  const bool is_wide = most_ports_ >= kPolicy.fewest_ports(may_span_sites_ ? 0 : fibres_);
-  const Result result{fibres_,
-                      is_wide || scatters || (is_dense_ && fibres_ >= kPolicy.hosts_in_network),
-                      may_span_sites_};
-  fibres_ = most_ports_ = 0;
-  is_dense_ = false;
-  votes_.clear();
-  return result;
+void Screen::finish(Visitor visitor) {
+  if (open_.cells == 0) return;
+  const Outline outline = outliner_.finish(std::exchange(draft_, {}), true);
+  open_.may_scan |= outline.may_scatter();
+  if (widest_ >= kPolicy.ports_of_quiet_source) {
+    for (const auto [site, fibres] : outline.fibres_by_site())
+      open_.may_scan |= widest_ >= kPolicy.fewest_ports(fibres);
+  }
+  open_.leads = outline.leads();
+  if (open_.may_scan || !open_.leads.empty()) visitor(open_);
+  open_ = {};
+  widest_ = 0;
+  blocks_.clear();
 }
 
 }  // namespace tidecp::findings

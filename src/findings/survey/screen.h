@@ -1,42 +1,38 @@
 #pragma once
 
-#include "findings/survey/crowds.h"
-#include "findings/survey/port_votes.h"
+#include "findings/survey/outline.h"
 
 namespace tidecp::findings {
 
-// Tells which sources of one tile are worth counting, if the tile has all their fibres. It clears
-// no scanner, and a fibre costs it a few nanoseconds. It borrows its arguments.
+// What a source that lies in a narrow slice shows.
+struct Screened {
+  Key source;
+  tensor::Index index = 0;
+  uint64_t cells = 0;
+  bool may_scan = false;  // No scanner is cleared.
+  Leads leads;
+};
+
+// Tells which sources of narrow slices are worth reading again. It borrows the reader.
 class Screen {
  public:
-  struct Result {
-    uint64_t fibres = 0;
-    bool is_suspect = false;
-    bool may_span_sites = false;
-  };
+  using Visitor = absl::FunctionRef<void(Screened&)>;
 
-  // It will be given about `fibres` in all.
-  Screen(std::span<const tensor::Labels> labels, size_t fibres, const Crowds& crowds);
+  Screen(const FibreReader& reader, bool has_sites) : outliner_(reader, has_sites) {}
 
-  // Takes the next fibre of one source, in their order.
-  void add(const Fibre& fibre);
-
-  // For the fibres since the last call.
-  Result finish();
+  // A source's bundles follow each other. Both call the visitor with the last source, if that is
+  // complete and may scan or has leads.
+  void add(const Bundle& bundle, std::span<const Neighbourhood> near, Visitor visitor);
+  void finish(Visitor visitor);
 
  private:
-  std::span<const tensor::Labels> labels_;
-  const Crowds& crowds_;
-  // Counts fibres by a hash of their source, port and network. Collisions only cost time.
-  std::vector<uint8_t> density_;
+  void count_blocks(const Bundle& bundle, std::span<const Neighbourhood> near);
 
-  uint64_t fibres_ = 0;
-  tensor::Index destination_ = 0;
-  uint64_t ports_ = 0;  // Of that destination.
-  uint64_t most_ports_ = 0;
-  bool is_dense_ = false;
-  bool may_span_sites_ = false;
-  PortVotes votes_;
+  Outliner outliner_;
+  Screened open_;  // These are of the last source.
+  Outliner::Draft draft_;
+  uint64_t widest_ = 0;          // No host has more fibres.
+  std::vector<uint8_t> blocks_;  // Light fibres, by a hash of their block and port.
 };
 
 }  // namespace tidecp::findings

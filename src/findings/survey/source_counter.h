@@ -1,11 +1,10 @@
 #pragma once
 
-#include <functional>
-
 #include "findings/rules/counts.h"
+#include "findings/rules/moving.h"
 #include "findings/survey/busy_hosts.h"
 #include "findings/survey/fibre_reader.h"
-#include "findings/survey/nominees.h"
+#include "findings/survey/widths.h"
 
 namespace tidecp::findings {
 
@@ -14,49 +13,50 @@ struct Part {
   Key source;
   tensor::Index index = 0;
   std::vector<size_t> tiles;  // Their places in the store.
-  double share = 0;  // Of the source's positions: 1 if no other tile can have any of its fibres.
-  uint64_t fibres = 0;
-  bool may_span_sites = false;
-  bool abandoned = false;  // It is too large for a quick survey.
+  double share = 0;    // Of the source's positions: 1 if no other tile can have any of its fibres.
+  uint64_t cells = 0;  // About so many.
 
-  // With so many of its fibres, a host or a block's port is nominated.
-  double bar_of_host() const;
-  double bar_of_block() const;
+  static Part of(const FibreReader& reader, tensor::Index source);
 };
 
-// The share of a source's positions that lie in a range, which has some.
-double share_of(Key source, Range range);
-
-// What some parts of a source say that it may have scanned. Those of parts add up.
+// What some parts of a source show of it. Those of parts add up.
 struct Nomination {
-  std::vector<Aim> aims;  // One part's are the likeliest first. Those that are added must ascend.
-  Targets scattered;
-  bool may_scatter = false;  // Those ports have most of some part's fibres.
-  uint64_t fibres = 0;
-  bool may_span_sites = false;
-  bool abandoned = false;
-  double margin = 0;  // Of one part: fewer new fibres than this cannot set `may_scatter`.
-
-  void add_port(Key source, uint64_t site, Key port);
-  void add(const Nomination& other);
-};
-
-// The fibres of each of some aims, in far less room than their fans take.
-struct Widths {
-  struct Width {
-    uint32_t fibres = 0;
-    std::array<uint8_t, 32> by_bin{};  // Bins that lie so many apart share a count.
+  // What a part's `aims` are.
+  enum Listing : uint8_t {
+    kListed = 1,       // All that Nominees named.
+    kOverflowing = 2,  // None, since those were too many.
+    kSettled = 4,      // The source's wide ones, and those that have changed since.
+    kAbandoned = 8,    // None, since the part is too large for a quick survey.
   };
 
-  std::vector<Width> all;
+  std::vector<Aim> aims;  // Ascending.
+  uint8_t listings = 0;
+  Outline outline;
+  Addresses addresses;
 
-  void add(const Widths& other);
+  void add(const Nomination& other);
 
-  // Leaves those of the aims that may still meet a rule, the widest first.
-  void sift(Nomination& nomination) const;
+  // Whether the aims have all that the source may have scanned.
+  bool is_complete() const { return listings == kListed || listings == kSettled; }
 };
 
-Targets targets_of(const Nomination& nomination);
+// How the fibres of a source are dealt out to find its wide aims.
+struct Deal {
+  uint64_t turns = 1;
+  FibresBySite fibres_by_site;  // Of all parts.
+};
+
+inline bool may_be_address(const Bundle& bundle, const Fibre& fibre, const BusyHosts& busy) {
+  if (!may_be_moving(fibre.beats.size(), fibre.flows)) return false;
+  const bool has_site = site_of(bundle.source) != 0;
+  return !busy.has_many_callers(fibre.host,
+                                has_site ? circle_of(bundle.source, bundle.host_of(fibre)) : 0);
+}
+
+// Adds the bundle's fibres that may be part of a moving beacon. Unless it is whole, only the
+// likeliest are kept.
+void add_addresses(const Bundle& bundle, const BusyHosts& busy, const Terms& terms,
+                   Addresses& addresses);
 
 // Reads the parts of sources. Any thread may use it. It borrows its arguments.
 class SourceCounter {
@@ -68,28 +68,28 @@ class SourceCounter {
   using IsHeld = std::function<bool(Key host, Key port, std::span<const Beat>)>;
 
   SourceCounter(const FibreReader& reader, const BusyHosts& busy)
-      : reader_(reader), labels_(reader.labels), busy_(busy), terms_(reader.terms) {}
+      : reader_(reader), busy_(busy), terms_(reader.terms) {}
 
   const FibreReader& reader() const { return reader_; }
   const BusyHosts& busy() const { return busy_; }
 
-  // What has at least the part's share of the fibres that a scan needs. The shares of a source's
-  // parts add up to 1 at most, so whatever it scanned is named by one of them.
-  Nomination nominate(const Part& part) const;
+  // It first passes each bundle to the visitor.
+  Nomination nominate(
+      const Part& part, FibreReader::SlotVisitor visitor = [](int, const Bundle&) {}) const;
 
   // Both give the same. The second goes by the files' indexes, for few aims of a large part.
   Widths measure(const Part& part, std::span<const Aim> aims) const;
   Widths measure_few(const Part& part, std::span<const Aim> aims) const;
 
+  // Collective. For a source with too many nominees: each member gets all of its fibres to some
+  // blocks, and returns the wide aims among those, ascending. `part` is null if it has none.
+  std::vector<Aim> wide_aims(Team& team, Key source, const Part* part, const Deal& deal) const;
+
   Tally count(const Part& part, const Targets& targets, Keep keep,
               const IsHeld& is_held = {}) const;
 
  private:
-  Tally count(size_t tile, const Part& part, const Targets& targets, Keep keep,
-              const IsHeld& is_held) const;
-
   const FibreReader& reader_;
-  std::span<const tensor::Labels> labels_;
   const BusyHosts& busy_;
   const Terms& terms_;
 };

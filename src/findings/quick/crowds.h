@@ -1,6 +1,5 @@
 #pragma once
 
-#include "findings/sites.h"
 #include "tensor/label_set.h"
 #include "tensor/labels.h"
 
@@ -17,13 +16,11 @@ class Crowds {
   void update(const tensor::Labels& destinations);
 
   bool contains(tensor::Index destination) const { return marked_.contains(destination); }
-  bool has_sites() const { return sites_.has_any(); }
 
  private:
   tensor::Labels known_;
   std::vector<uint8_t> hosts_;  // By a hash of the network.
   tensor::LabelSet marked_;
-  SiteWatch sites_;
 };
 
 }  // namespace tidecp::findings

@@ -1,4 +1,4 @@
-#include "findings/survey/crowds.h"
+#include "findings/quick/crowds.h"
 
 #include <bit>
 
@@ -19,7 +19,6 @@ void Crowds::update(const tensor::Labels& destinations) {
     hosts == kUnmarked ? marked_.insert(index) : void(++hosts);
   }
   known_ = destinations;
-  sites_.update(destinations);
 }
 
 }  // namespace tidecp::findings
