@@ -75,6 +75,13 @@ export function card(title, note, ...children) {
   return el("section", { class: "card" }, heading, children);
 }
 
+// `choices` has the titles by value.
+export function choice(attributes, choices, chosen) {
+  const select = el("select", attributes, Object.entries(choices).map(([value, title]) => el("option", { value }, title)));
+  select.value = chosen ?? "";
+  return select;
+}
+
 export function empty(text) {
   return el("p", { class: "empty" }, text);
 }

@@ -1,6 +1,6 @@
 import { readJson } from "./api.js";
-import { caveat, el, empty, figures, show, showRows, table } from "./dom.js";
-import { KINDS, STATUSES, badge, count, labels, time } from "./format.js";
+import { caveat, choice, el, empty, figures, show, showRows, table } from "./dom.js";
+import { DIRECTIONS, KINDS, STATUSES, badge, count, labels, time } from "./format.js";
 import { knownGoodLink } from "./known_good.js";
 import { activityStrip, meter, timeAxis } from "./plots.js";
 
@@ -79,10 +79,8 @@ export function findingsPage(refresh) {
     return el("input", { name, value, placeholder, "aria-label": placeholder, spellcheck: "false", onchange });
   };
   const statuses = { "": "Any status", "new,investigating,confirmed": "No false alarms", ...STATUSES };
-  const options = Object.entries(statuses).map(([value, title]) => el("option", { value }, title));
   const choose = ({ target }) => set(target.name, target.value.trim());
-  const status = el("select", { name: "status", "aria-label": "Status", onchange: choose }, options);
-  status.value = filters.get("status") ?? "";
+  const menu = (name, title, choices) => choice({ name, "aria-label": title, onchange: choose }, choices, filters.get(name));
   const owner = field("owner", "Only owner");
   owner.onchange = choose;
   const fault = el("p", { class: "fault", role: "alert", hidden: "" });
@@ -91,7 +89,11 @@ export function findingsPage(refresh) {
     "div",
     { class: "toolbar" },
     tabs,
-    status,
+    menu("status", "Status", statuses),
+    menu("direction", "Direction", DIRECTIONS),
+    field("site", "Only sites"),
+    field("tag", "Only tags"),
+    field("min_score", "Least score"),
     owner,
     field("since", "New since version"),
     field("host", "Only hosts"),

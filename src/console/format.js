@@ -11,6 +11,8 @@ export const KINDS = {
 
 export const STATUSES = { new: "New", investigating: "Investigating", confirmed: "Confirmed", false: "False alarm" };
 
+export const DIRECTIONS = { "": "Any direction", inbound: "Inbound", outbound: "Outbound", internal: "Internal", external: "External" };
+
 // The model's label of a port's unsure rows is so much higher than the port.
 const UNSURE_OFFSET = 65536;
 const MOST_TAGS = 3;

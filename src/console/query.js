@@ -1,8 +1,8 @@
 // Queries: a card of one's rows, and the page on which an analyst writes one.
 
 import { postCells } from "./api.js";
-import { caveat, el, empty, table } from "./dom.js";
-import { brief, count, exact, label, modeTitle, time, unsureColumn } from "./format.js";
+import { caveat, choice, el, empty, table } from "./dom.js";
+import { DIRECTIONS, brief, count, exact, label, modeTitle, time, unsureColumn } from "./format.js";
 import { timePlot } from "./plots.js";
 import { goTo, readingCard } from "./reading.js";
 
@@ -107,7 +107,8 @@ export function fieldsOfPage() {
 export function filterOf(fields, cluster) {
   const filter = {};
   for (const [name, text] of fields) {
-    if (cluster.modes.includes(name) || name === "findings") filter[name] = text.split(/[\s,]+/).filter(Boolean);
+    if (cluster.modes.includes(name) || ["findings", "site", "tag"].includes(name)) filter[name] = text.split(/[\s,]+/).filter(Boolean);
+    if (name === "direction") filter[name] = text;
     if (name === "from" || name === "to") filter[name] = timeOf(text);
   }
   return filter;
@@ -126,9 +127,7 @@ function queryForm(fields, cluster) {
     return el("label", {}, input, modeTitle(mode));
   };
   const orders = { count: "Largest first", cells: "Most cells first", ...(cluster.bin_seconds && { unsure: "Most unsure first" }), labels: "By labels" };
-  const options = Object.entries(orders).map(([value, title]) => el("option", { value }, title));
-  const order = el("select", { name: "order_by", "aria-label": "Order" }, options);
-  order.value = fields.get("order_by") ?? "count";
+  const order = choice({ name: "order_by", "aria-label": "Order" }, orders, fields.get("order_by") ?? "count");
   const onsubmit = (event) => {
     event.preventDefault();
     const data = new FormData(event.target);
@@ -137,6 +136,8 @@ function queryForm(fields, cluster) {
     goTo(`#/query?${asked}`);
   };
   const listed = cluster.modes.filter((mode) => mode !== "hour").map((mode) => field(mode, modeTitle(mode)));
+  const direction = choice({ name: "direction" }, DIRECTIONS, fields.get("direction"));
+  if (cluster.bin_seconds) listed.push(field("site", "Sites"), field("tag", "Tags"), el("label", {}, "Direction", direction));
   if (fields.has("findings")) listed.push(field("findings", "Findings"));
   return el(
     "form",

@@ -28,9 +28,22 @@ std::map<NodeId, std::vector<Range>> tiles_for(const query::Query& query,
 }
 
 bool lists_every_cell(const query::Query& query, const serve::View& view) {
-  return query.group_by.size() == view.notation().schema().modes() &&
+  return query.group_by.size() == view.notation().schema().modes() && query.ends.sets.empty() &&
          std::ranges::none_of(query.keys, [](const auto& keys) { return keys.has_value(); }) &&
          query.times.contains(tensor::Times{view.info().window_start.value_or(Key())});
+}
+
+void check_ends(const query::Ends& ends, const ledger::State& state, const query::Policy& policy) {
+  constexpr size_t kRangeBytes = 15;  // In a request, of which each worker gets its own.
+  if (!ends.sets.empty() && state.roster.protocol() < kLevel8)
+    throw Error(Code::kConflict, "queries take sites and tags once every node has been upgraded");
+  size_t ranges = 0;
+  for (const flows::KeyRanges& set : ends.sets) ranges += set.all().size();
+  if (const size_t nodes = state.work.workers->size();
+      ranges * kRangeBytes * nodes > policy.memory_bytes) {
+    throw Error(Code::kTooLarge, "these sites and tags have {} networks, too many for {} nodes",
+                ranges, nodes);
+  }
 }
 
 }  // namespace
@@ -83,6 +96,7 @@ void QueryRun::prepare(Version version, const serve::QueryService::Plan& plan) {
     query_ = plan(*view_);
     tiles_ = tiles_for(query_, *published->placement);
   });
+  check_ends(query_.ends, state_, effort_.policy());
   const bool needs_history = query_.times.first < published->figures.window_start;
   history_ = needs_history ? reads_.site().archive.hold(*published) : nullptr;
 }

@@ -73,9 +73,14 @@ RunQueryPart::Reply QuerySource::sum(CellSource::SharePointer share, const RunQu
     std::optional<query::PartFilter> filter;
     if (part != nullptr) filter.emplace(*part, query, sites, exclusive);
     query::Tally tally(query.group_by.size(), memory(), policy_, filter ? &*filter : nullptr);
-    if (share)
-      query::scan(std::exchange(share, {})->store, schema, request.tiles, query, tally, effort);
-    if (!request.history.empty()) query::scan(site_.archive, request.history, query, tally, effort);
+    query.for_each_pass([&](const query::Query& pass) {
+      if (share) query::scan(share->store, schema, request.tiles, pass, tally, effort);
+    });
+    share = {};
+    query.for_each_pass([&](const query::Query& pass) {
+      if (!request.history.empty())
+        query::scan(site_.archive, request.history, pass, tally, effort);
+    });
     rows.emplace(tally.finish(std::nullopt, effort, sites));
     reply.rows_summed = tally.rows_summed();
   };

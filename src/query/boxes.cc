@@ -25,8 +25,7 @@ void keep_to(std::vector<Box> boxes, int modes, Query& query) {
   for (int mode = 0; mode < modes; ++mode) {
     std::vector<flows::KeyRange> ranges;
     for (const Box& box : boxes) std::ranges::copy(box[mode].all(), std::back_inserter(ranges));
-    const flows::KeyRanges all(std::move(ranges));
-    query.keys[mode] = query.keys[mode] ? query.keys[mode]->within(all) : all;
+    query.narrow(mode, flows::KeyRanges(std::move(ranges)));
   }
   query.boxes = std::move(boxes);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <optional>
 
@@ -11,6 +13,19 @@ namespace tidecp::query {
 // The cells whose key in each mode is in that mode's set.
 using Box = std::vector<flows::KeyRanges>;
 
+// A cell's source or its destination must lie in each of these. They are sent from protocol 8 on,
+// and take no byte if there are none.
+struct Ends {
+  std::vector<flows::KeyRanges> sets;
+
+  void write(wire::Writer& writer) const {
+    if (!sets.empty()) writer.put(sets);
+  }
+  static Ends read(wire::Reader& reader) {
+    return {reader.get<wire::Added<std::vector<flows::KeyRanges>>>().value};
+  }
+};
+
 // Asks for the cells whose key in each mode is in that mode's set, summed over the modes that
 // `group_by` lacks. A mode without a set allows any key. An unsure cell of flows goes by its plain
 // port.
@@ -19,6 +34,14 @@ struct Query {
   tensor::Times times;
   std::optional<std::vector<Box>> boxes;  // A cell must also lie in one of these.
   std::vector<uint8_t> group_by;          // A row has its keys in this order.
+  Ends ends;
+
+  // Allows only those of a mode's keys that are also in the set.
+  void narrow(int mode, const flows::KeyRanges& set);
+
+  // Visits queries with no `ends`, which have each of this one's cells once between them. A scan
+  // takes only such a query, whose sets rule out whole labels and blocks.
+  void for_each_pass(absl::FunctionRef<void(const Query&)> visit) const;
 
   // The set of the last mode, less what lies outside `times` or `part`.
   flows::KeyRanges times_within(int modes, tensor::Times part = {}) const {

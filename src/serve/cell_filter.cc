@@ -57,11 +57,14 @@ std::optional<Key> time_of(const Body& body, std::string_view name, const Schema
 }
 
 Arguments CellFilter::with(std::initializer_list<std::string_view> fields) {
-  return with_body(fields, with_body({kEachMode, "from", "to"}, of_a_read()));
+  return with_body(fields,
+                   with_body({kEachMode, "from", "to", "site", "tag", "direction"}, of_a_read()));
 }
 
 CellFilter::CellFilter(const Body& body, const Schema& schema)
-    : first_(time_of(body, "from", schema)), end_(time_of(body, "to", schema)) {
+    : first_(time_of(body, "from", schema)), end_(time_of(body, "to", schema)), ends_(body) {
+  if (!ends_.empty() && !schema.is_flows())
+    throw Error(Code::kInvalid, "only a tensor of flows has sites, tags and directions");
   if (first_ && end_ && *end_ < *first_) throw Error(Code::kInvalid, "from is later than to");
   if (schema.is_flows() && first_ != end_) {
     // A bin counts whole if any of it lies between the two.
@@ -100,13 +103,18 @@ tensor::Times CellFilter::times_at(const VersionInfo& info) const {
   return times;
 }
 
-query::Query CellFilter::at(const View& view, std::vector<uint8_t> group_by) const {
+query::Query CellFilter::at(const View& view, NetworkService& networks,
+                            std::vector<uint8_t> group_by) const {
   query::Query query{.times = times_at(view.info()), .group_by = std::move(group_by)};
   for (int mode = 0; mode < kMaxModes; ++mode) {
     if (!ranges_[mode].empty()) query.keys[mode].emplace(ranges_[mode]);
     if (!networks_[mode].empty())
       query.keys[mode].emplace(view.notation().sites().keys_of(networks_[mode]));
   }
+  const EndFilter::Sets sets = ends_.sets(networks, view.notation().sites());
+  for (const HostSet& set : sets.at_either) query.ends.sets.emplace_back(set->ranges());
+  if (sets.sources) query.narrow(flows::kSrc, flows::KeyRanges(sets.sources->ranges()));
+  if (sets.destinations) query.narrow(flows::kDst, flows::KeyRanges(sets.destinations->ranges()));
   return query;
 }
 

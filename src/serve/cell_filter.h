@@ -2,6 +2,7 @@
 
 #include "query/query.h"
 #include "serve/body.h"
+#include "serve/end_filter.h"
 #include "serve/view.h"
 
 namespace tidecp::serve {
@@ -9,7 +10,7 @@ namespace tidecp::serve {
 // The time in that field of a body, if it has one. "36h" and "7d" count back from now.
 std::optional<Key> time_of(const Body& body, std::string_view name, const flows::Schema& schema);
 
-// The fields of a body that choose cells: a list for each mode, `from` and `to`.
+// The fields of a body that choose cells: a list for each mode, `from`, `to`, and an EndFilter's.
 class CellFilter {
  public:
   // The arguments of a route that has those fields, and these.
@@ -17,7 +18,7 @@ class CellFilter {
 
   CellFilter(const Body& body, const flows::Schema& schema);  // Throws kInvalid.
 
-  query::Query at(const View& view, std::vector<uint8_t> group_by) const;
+  query::Query at(const View& view, NetworkService& networks, std::vector<uint8_t> group_by) const;
 
   // The fields of a reply that say which times were read, with a warning if some are not stored, or
   // if hosts may be missing.
@@ -31,6 +32,7 @@ class CellFilter {
   std::array<std::vector<flows::KeyRange>, kMaxModes> ranges_;   // For the others.
   std::optional<Key> first_;
   std::optional<Key> end_;
+  EndFilter ends_;
 };
 
 // Adds to the `warning` of a reply.

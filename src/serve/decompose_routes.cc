@@ -57,7 +57,7 @@ void post_decompose(const Services& services, Call& call) {
   std::iota(modes.begin(), modes.end(), 0);
 
   const auto plan = [&](const View& view) {
-    query::Query query = filter.at(view, modes);
+    query::Query query = filter.at(view, services.networks, modes);
     if (!wanted) return query;
     chosen =
         decompose::cells_of(findings_of(view, *wanted, query.times), query.times,

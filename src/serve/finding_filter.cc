@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "findings/reach.h"
 #include "findings/rules/beacons.h"
 
 namespace tidecp::serve {
@@ -9,6 +10,7 @@ namespace {
 
 using findings::Finding;
 using findings::kKindNames;
+using findings::Networks;
 using findings::Packed;
 
 std::optional<findings::Kind> kind_of(const Call& call) {
@@ -33,19 +35,28 @@ std::vector<findings::KeyRange> doubtful_hosts_of(const Call& call, const flows:
 }
 
 // An alert too many is better than one that is missed.
-std::optional<findings::Networks> hosts_of(const Call& call, const flows::Sites& sites) {
+HostSet hosts_of(const Call& call, const flows::Sites& sites) {
   const std::vector<std::string> hosts = call.list("host");
-  if (hosts.empty()) return std::nullopt;
-  return findings::Networks(hosts, sites).with(doubtful_hosts_of(call, sites));
+  if (hosts.empty()) return nullptr;
+  return std::make_shared<Networks>(Networks(hosts, sites).with(doubtful_hosts_of(call, sites)));
 }
 
-bool names_any(const Finding& finding, const findings::Networks& hosts) {
-  const auto has = [&](Key host) { return hosts.contains(host); };
-  const auto meets = [&](findings::KeyRange it) { return hosts.meets(it); };
-  return std::ranges::any_of(finding.src, has) || std::ranges::any_of(finding.dst, has) ||
-         std::ranges::any_of(finding.detail.hosts.ranges(), meets) ||
-         std::ranges::any_of(finding.scanners.ranges(), meets);
-}
+// The hosts of an unpacked finding, to be asked as a packed one is.
+struct Ends {
+  explicit Ends(const Finding& it) : sources(sources_of(it)), destinations(destinations_of(it)) {}
+
+  static bool meet(const Networks& own, const Networks& hosts) {
+    return std::ranges::any_of(own.ranges(), [&](auto range) { return hosts.meets(range); });
+  }
+  bool has_source_among(const Networks& hosts) const { return meet(sources, hosts); }
+  bool has_destination_among(const Networks& hosts) const { return meet(destinations, hosts); }
+  bool names_any(const Networks& hosts) const {
+    return has_source_among(hosts) || has_destination_among(hosts);
+  }
+
+  Networks sources;
+  Networks destinations;
+};
 
 }  // namespace
 
@@ -53,6 +64,10 @@ Arguments FindingFilter::arguments(std::string_view paging) {
   return of_a_read({{"kind"},
                     {"host", Argument::kList},
                     {"port"},
+                    {"site", Argument::kList},
+                    {"tag", Argument::kList},
+                    {"direction"},
+                    {"min_score"},
                     {"since"},
                     {"component"},
                     {"hide", Argument::kListOrNone},
@@ -66,7 +81,8 @@ Arguments FindingFilter::arguments(std::string_view paging) {
 FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
                              Shared<findings::Triage> triage)
     : hidden_(call.list("hide"), sites),
-      hosts_(hosts_of(call, sites)),
+      ends_(call),
+      min_score_(static_cast<float>(call.real("min_score", 0, 1).value_or(0))),
       has_doubtful_hosts_(!doubtful_hosts_of(call, sites).empty()),
       kind_(kind_of(call)),
       port_(call.integer("port", 0, UINT16_MAX)),
@@ -77,6 +93,20 @@ FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
       owner_(call.text("owner")) {
   for (const std::string& name : call.list("status"))
     statuses_.push_back(findings::status_named(name));
+}
+
+FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
+                             Shared<findings::Triage> triage, NetworkService& networks)
+    : FindingFilter(call, sites, std::move(triage)) {
+  sets_ = ends_.sets(networks, sites);
+  if (HostSet hosts = hosts_of(call, sites)) sets_.at_either.push_back(std::move(hosts));
+}
+
+template <class Any>
+bool FindingFilter::has_hosts(const Any& finding) const {
+  return std::ranges::all_of(sets_.at_either, [&](auto& it) { return finding.names_any(*it); }) &&
+         (!sets_.sources || (finding.has_source_among(*sets_.sources) &&
+                             finding.has_destination_among(*sets_.destinations)));
 }
 
 bool FindingFilter::has_case(const Packed& finding) const {
@@ -98,19 +128,23 @@ bool FindingFilter::has_component(const Packed& finding) const {
 
 std::optional<FindingFilter::Passed> FindingFilter::pass(const Packed& finding) const {
   if ((since_ && finding.born <= *since_) || (port_ && !finding.has_port({0, *port_})) ||
-      (hosts_ && !finding.names_any(*hosts_)) || !has_component(finding) || !has_case(finding)) {
+      !has_hosts(finding) || !has_component(finding) || !has_case(finding)) {
     return std::nullopt;
   }
-  if (!findings::may_hide(finding, hidden_)) return Passed{finding.score, &finding};
+  const auto with_score = [&](float score) {
+    return score < min_score_ ? std::nullopt : std::optional(Passed{score, &finding});
+  };
+  if (!findings::may_hide(finding, hidden_)) return with_score(finding.score);
   if (findings::is_of_one_source(finding.kind)) return std::nullopt;
   Finding rest = finding.unpack();
-  if (!findings::hide(rest, hidden_) || (hosts_ && !names_any(rest, *hosts_))) return std::nullopt;
-  return Passed{rest.score, &finding};
+  if (!findings::hide(rest, hidden_) || (!sets_.empty() && !has_hosts(Ends(rest))))
+    return std::nullopt;
+  return with_score(rest.score);
 }
 
 bool FindingFilter::may_vary_for(const Packed& finding) const {
   return has_kind(finding) && (!since_ || finding.born > *since_) && has_case(finding) &&
-         (hosts_ || port_ || wants_any_component_ || component_ ||
+         (!sets_.empty() || min_score_ > 0 || port_ || wants_any_component_ || component_ ||
           (!hidden_.empty() && !findings::is_of_one_source(finding.kind)));
 }
 

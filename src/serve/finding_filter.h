@@ -4,6 +4,7 @@
 #include "findings/book/triage.h"
 #include "findings/revise/growth.h"
 #include "serve/call.h"
+#include "serve/end_filter.h"
 #include "serve/finding_documents.h"
 
 namespace tidecp::serve {
@@ -20,10 +21,11 @@ class FindingFilter {
   // What it reads, and these.
   static Arguments arguments(std::string_view paging);
 
-  // Throws kInvalid.
-  FindingFilter(const Call& call, const flows::Sites& sites, Shared<findings::Triage> triage);
+  // Throws kInvalid, or as EndFilter::sets() does.
+  FindingFilter(const Call& call, const flows::Sites& sites, Shared<findings::Triage> triage,
+                NetworkService& networks);
 
-  // Throws the same, before any wait for a version.
+  // Throws kInvalid likewise, before any wait for a version.
   static void check(const Call& call) { static_cast<void>(FindingFilter(call, {}, {})); }
 
   // A finding gains components with no event. So its events also pass by those that it has in this
@@ -53,11 +55,17 @@ class FindingFilter {
   findings::Growth growth_of(const findings::Event& event, const findings::Packed& finding) const;
 
  private:
+  FindingFilter(const Call& call, const flows::Sites& sites, Shared<findings::Triage> triage);
+
+  template <class Any>
+  bool has_hosts(const Any& finding) const;
   bool has_component(const findings::Packed& finding) const;
   bool has_case(const findings::Packed& finding) const;
 
   findings::Networks hidden_;
-  std::optional<findings::Networks> hosts_;
+  EndFilter ends_;
+  EndFilter::Sets sets_;  // With those of `host`.
+  float min_score_;
   bool has_doubtful_hosts_;
   std::optional<findings::Kind> kind_;
   std::optional<uint64_t> port_;

@@ -53,7 +53,7 @@ void get_findings(const Services& services, Call& call) {
   const uint64_t offset = call.integer("offset", 0, UINT32_MAX).value_or(0);
   const auto view = services.versions.view(call.query());
   const auto triage = services.findings.triage();
-  const FindingFilter filter(call, view->notation().sites(), triage);
+  const FindingFilter filter(call, view->notation().sites(), triage, services.networks);
   const VersionInfo& info = view->info();
   const Book& book = view->findings();
   std::vector<FindingFilter::Passed> passed;
@@ -102,7 +102,7 @@ void get_history(const Services& services, Call& call) {
   uint64_t after = call.integer("after").value_or(0);
   const auto view = services.versions.view(call.query());
   const auto triage = services.findings.triage();
-  const FindingFilter filter(call, view->notation().sites(), triage);
+  const FindingFilter filter(call, view->notation().sites(), triage, services.networks);
   std::vector<std::pair<uint64_t, const Revision*>> waiting;
   for (const Revision& it : view->findings().history().all()) {
     if (it.news > after) waiting.emplace_back(it.news, &it);
@@ -177,7 +177,7 @@ void get_events(const Services& services, Call& call) {
   const auto [events, sites] = services.findings.events();
   const FindingWriter writer{
       .notation = {flows::Schema(), sites}, .top = top, .networks = names_of(services)};
-  FindingFilter filter(call, sites, services.findings.triage());
+  FindingFilter filter(call, sites, services.findings.triage(), services.networks);
   if (view) filter.add_components_of(view->findings());
   if (after > 0 && after < events.forgotten()) {
     if (view) call.stamp(*view);

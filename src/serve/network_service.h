@@ -1,6 +1,6 @@
 #pragma once
 
-#include "networks/table.h"
+#include "serve/host_sets.h"
 
 namespace tidecp::serve {
 
@@ -25,6 +25,12 @@ class NetworkService {
 
   // Returns once the table is as durable as a batch.
   virtual Replaced replace(Bytes csv) = 0;
+
+  // By the table that is known().
+  HostSets host_sets(const flows::Sites& sites) { return {cache_, known(), sites}; }
+
+ private:
+  HostSetCache cache_;
 };
 
 }  // namespace tidecp::serve

@@ -141,7 +141,7 @@ void post_query(const Services& services, Call& call) {
   const auto least = services.versions.view(call.query());
   size_t rough = 0;
   const auto plan = [&](const View& view) {
-    query::Query query = filter.at(view, group_by);
+    query::Query query = filter.at(view, services.networks, group_by);
     if (!wanted) return query;
     FindingBoxes own =
         boxes_of(findings_of(view, *wanted, query.times), view.info().window_start.value_or(Key()),

@@ -112,6 +112,16 @@ class Client:
         admitted = self.get(f"/v1/producers/{quote(producer, safe='')}")["admitted"]
         return int(admitted[-1][1]) + 1 if admitted else 0
 
+    def findings(self, **filters: str | float | Sequence[str]) -> list[dict[str, Any]]:
+        """The latest version's findings that pass the filters, best first: findings(site="north", min_score=0.5)."""
+        found: list[dict[str, Any]] = []
+        version, offset = "latest", 0
+        while offset is not None:
+            page = self.get(f"/v1/versions/{version}/findings?{urlencode({**_arguments(filters), 'offset': offset})}")
+            found += page["findings"]
+            version, offset = page["version"], page["next"]
+        return found
+
     def finding(self, finding: int) -> dict[str, Any]:
         """The finding with that id, current or ended, with its status, owner and notes."""
         return dict(self.get(f"/v1/findings/{finding:d}"))
@@ -164,14 +174,14 @@ class Client:
         return [it for part in parts for it in self._ask("/v1/hosts", {"hosts": part}, 0)["hosts"]]
 
     def events(
-        self, after: int = 0, *, follow: bool = False, **filters: str | int | Sequence[str]
+        self, after: int = 0, *, follow: bool = False, **filters: str | float | Sequence[str]
     ) -> Iterator[dict[str, Any]]:
         """The findings' events after the one with that id, in order. With `follow` it waits for more for ever.
 
         The filters are those of /v1/events, such as kind="beacon". Raises an Error with status 410 if some of
         these events are no longer kept.
         """
-        arguments = {name: it if isinstance(it, str | int) else ",".join(it) for name, it in filters.items()}
+        arguments = _arguments(filters)
         while True:
             page = self.get(f"/v1/events?{urlencode({'after': after, **arguments})}")
             yield from page["events"]
@@ -289,6 +299,10 @@ class Client:
 
     def _request(self, method: str, target: str, body: bytes | None = None) -> bytes:
         return self._transport.request(method, target, time.monotonic() + self._patience, body)
+
+
+def _arguments(filters: Mapping[str, str | float | Sequence[str]]) -> dict[str, str | float]:
+    return {name: it if isinstance(it, str | int | float) else ",".join(it) for name, it in filters.items()}
 
 
 def _labels(mode: str, text: bytes) -> NDArray[Any]:

@@ -3,6 +3,7 @@
 
 #include "base/error.h"
 #include "tools/cli/client_options.h"
+#include "tools/cli/end_options.h"
 #include "tools/cli/table.h"
 #include "tools/forward/words.h"
 
@@ -18,6 +19,7 @@ struct EventsOptions {
   uint64_t after = 0;
   std::string kind;
   std::vector<std::string> hosts;
+  Filters filters;
   bool follow = false;
   bool json = false;
 };
@@ -45,7 +47,7 @@ client::Response read_page(std::optional<client::Cluster>& cluster, const std::s
 
 void run(const EventsOptions& options) {
   std::optional<client::Cluster> cluster;
-  std::string filters;
+  std::string filters = arguments_of(options.filters);
   if (!options.kind.empty()) filters += "&kind=" + client::percent_encode(options.kind);
   for (const std::string& host : options.hosts) filters += "&host=" + client::percent_encode(host);
   Lineage known;
@@ -85,6 +87,7 @@ void add_events_command(CLI::App& app) {
                       "Only port_scan, host_scan, distributed_scan or beacon");
   command->add_option("--host", options->hosts, "Only those that name these hosts or networks")
       ->delimiter(',');
+  add_finding_options(*command, options->filters);
   command->add_flag("--follow", options->follow, "Go on printing events as they come");
   command->add_flag("--json", options->json, "Print each event as a line of JSON");
   command->callback([options] { run(*options); });

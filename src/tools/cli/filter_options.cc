@@ -39,6 +39,7 @@ void FilterOptions::add_to(CLI::App& command) {
     command.add_option(fmt::format("--{}-file", mode), files_[mode],
                        "A file of them; # starts a comment");
   }
+  add_end_options(command, labels_);
   add_mode("port", "Only these ports, or ranges such as 1-1024");
   for (int mode = 1; mode <= kMaxModes; ++mode) {
     add_mode(fmt::format("mode{}", mode), "Only these indexes or ranges")->group("Generic tensors");
@@ -60,6 +61,7 @@ json::object FilterOptions::body() const {
   for (const auto& [mode, list] : lists) {
     if (!list.empty()) body[mode] = json::value_from(list);
   }
+  if (body.contains("direction")) body["direction"] = lists["direction"].front();
   for (const auto& [field, text] : times_) {
     if (text) body[field] = *text;
   }

@@ -4,6 +4,7 @@
 #include <boost/json/object.hpp>
 #include <map>
 
+#include "tools/cli/end_options.h"
 #include "tools/client/cluster.h"
 
 namespace tidecp::cli {
@@ -16,7 +17,7 @@ class FilterOptions {
   boost::json::object body() const;
 
  private:
-  std::map<std::string, std::vector<std::string>> labels_;   // By mode.
+  Filters labels_;                                           // By mode, and those of the ends.
   std::map<std::string, std::optional<std::string>> files_;  // By mode.
   std::map<std::string, std::optional<std::string>> times_;  // By field.
 };

@@ -7,6 +7,7 @@
 #include "flows/timestamp.h"
 #include "serve/json.h"
 #include "tools/cli/client_options.h"
+#include "tools/cli/end_options.h"
 #include "tools/cli/filter_options.h"
 #include "tools/cli/hosts.h"
 #include "tools/cli/table.h"
@@ -25,6 +26,7 @@ struct FindingsOptions {
   std::optional<Version> since;
   std::vector<std::string> hosts;
   std::vector<std::string> hide;
+  Filters filters;
   std::string status;
   std::optional<std::string> owner;
   std::string hide_file;
@@ -49,7 +51,7 @@ std::string target_of(const FindingsOptions& options) {
   if (!options.json) target += fmt::format("&limit={}", std::clamp<size_t>(options.limit, 1, 1000));
   if (options.offset > 0) target += fmt::format("&offset={}", options.offset);
   if (options.since) target += fmt::format("&since={}", *options.since);
-  return target;
+  return target + arguments_of(options.filters);
 }
 
 std::string first_few(const json::value& labels, const json::value& names) {
@@ -163,6 +165,7 @@ void add_findings_command(CLI::App& app) {
   command->add_option("--since", options->since, "Only those first listed after this version");
   command->add_option("--host", options->hosts, "Only those that name these hosts or networks")
       ->delimiter(',');
+  add_finding_options(*command, options->filters);
   command->add_option("--hide", options->hide, "Known-good hosts or CIDR networks")->delimiter(',');
   command->add_option("--hide-file", options->hide_file, "A file of them; # starts a comment");
   command->add_option("--limit", options->limit, "How many to print")->capture_default_str();

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "tools/cli/client_options.h"
+#include "tools/cli/end_options.h"
 #include "tools/client/pairs.h"
 #include "tools/forward/endpoint.h"
 #include "tools/forward/forwarder.h"
@@ -17,7 +18,7 @@ struct ForwardFlags {
   std::vector<std::string> relps;
   std::string header_file;
   std::string receiver_ca_file;
-  std::map<std::string, std::vector<std::string>> filters;
+  Filters filters;
   std::vector<std::string> types;
   std::string console;
   std::string state;
@@ -41,11 +42,7 @@ forward::Selection selection_of(const ForwardFlags& flags) {
       .types = flags.types,
       .console = forward::console_url(
           flags.console.empty() ? client::normal_url(flags.client.urls[0]) : flags.console)};
-  for (const auto& [name, values] : flags.filters) {
-    for (const std::string& value : values) {
-      selection.filters += fmt::format("&{}={}", name, client::percent_encode(value));
-    }
-  }
+  selection.filters = arguments_of(flags.filters);
   return selection;
 }
 
@@ -117,6 +114,7 @@ void add_forward_command(CLI::App& app) {
   command
       .add_option("--hide", flags->filters["hide"], "Treat these hosts or networks as known good")
       ->delimiter(',');
+  add_finding_options(command, flags->filters);
   command.add_option("--type", flags->types, "Only these types of event")
       ->delimiter(',')
       ->check(CLI::IsMember({"opened", "grew", "ended"}))
