@@ -45,6 +45,7 @@ struct UpdatePolicy {
   double restless_move = 0.08;
   double least_restless = 0.005;
   // So is a destination from there up to this energy, since one stray cell may move it as much.
+  // Above `cheap_cells` its own cells outweigh such a one, and they are a tenth of all changes.
   double most_frail = 2;
   double least_fill = 0.1;   // An open bin will soon have this share of a time column's norm,
   double leap = 0.25;        // and may have this one.
@@ -112,6 +113,7 @@ struct UpdatePolicy {
   double last_stride = 0.5;
   // All are also solved once the loud labels have moved by this share against their columns.
   double most_loud_drift = 0.02;
+  double least_led = 0.1;  // That is among the components with this share of some host's energy.
   // So that costs follow the changes, a flush reads all cells only if the tensor has changed by
   // this share since the last time, or by the second if it has no more than so many cells.
   double solve_after = 0.1;

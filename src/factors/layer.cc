@@ -6,6 +6,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "base/parallel.h"
+#include "tensor/loops.h"
 
 namespace tidecp::factors {
 namespace {
@@ -103,6 +104,20 @@ std::vector<Block> joined(std::vector<std::vector<Block>> parts) {
   std::vector<Block> blocks;
   for (std::vector<Block>& part : parts) std::ranges::move(part, std::back_inserter(blocks));
   return blocks;
+}
+
+void scale_columns(std::span<Block> blocks, std::span<const float> factors) {
+  constexpr size_t kBlocksPerItem = 16;
+  parallel_for(tensor::divide_up(blocks.size(), kBlocksPerItem), [&](size_t item, int) {
+    for (Block& block : tensor::slice(blocks, item * kBlocksPerItem, kBlocksPerItem)) {
+      Word* record = block.words.data();
+      for (size_t i = 0; i < block.rows; ++i) {
+        record = for_each_entry(record + kKeyWords, factors.size(), [&](size_t r, Word& word) {
+          word = std::bit_cast<Word>(std::bit_cast<float>(word) * factors[r]);
+        });
+      }
+    }
+  });
 }
 
 Layer::Layer(int mode, size_t width, std::vector<Block> blocks, Origin origin)

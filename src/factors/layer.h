@@ -45,6 +45,9 @@ class BlockWriter {
 
 std::vector<Block> joined(std::vector<std::vector<Block>> parts);
 
+// Multiplies each column of the rows by its factor, on all threads.
+void scale_columns(std::span<Block> blocks, std::span<const float> factors);
+
 // Rows of one mode with distinct keys, in order of Place, so that a range of positions is a slice.
 // Immutable but for caches that fill on first use, and thread-safe.
 class Layer {

@@ -7,6 +7,8 @@
 #define HWY_TARGET_INCLUDE "factors/packing.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
+// This must follow those two.
+#include "factors/packing-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tidecp::factors::HWY_NAMESPACE {
@@ -41,21 +43,14 @@ size_t pack_row(const float* row, size_t width, Word* out) {
 }
 
 void unpack_row(const Word* packed, size_t width, float* row) {
-  const Word* value = packed + mask_words(width);
-  for (size_t first = 0; first < width; first += 32) {
-    Word mask = packed[first / 32];
-    if (mask == ~Word{0}) {
-      std::memcpy(row + first, value, 32 * sizeof(float));
-      value += 32;
-      continue;
-    }
-    // A constant size spares the call of memset.
-    first + 32 <= width ? std::fill_n(row + first, 32, 0.0F)
-                        : std::fill_n(row + first, width - first, 0.0F);
-    for (; mask != 0; mask &= mask - 1) {
-      row[first + std::countr_zero(mask)] = std::bit_cast<float>(*value++);
-    }
-  }
+  expand_row(packed, width,
+             [&](auto d, size_t j, auto values) HWY_ATTR { hn::StoreU(values, d, row + j); });
+}
+
+size_t add_row(const Word* packed, size_t width, float* row) {
+  return expand_row(packed, width, [&](auto d, size_t j, auto values) HWY_ATTR {
+    hn::StoreU(hn::Add(values, hn::LoadU(d, row + j)), d, row + j);
+  });
 }
 
 }  // namespace tidecp::factors::HWY_NAMESPACE
@@ -71,6 +66,7 @@ using Buffer = std::array<Word, kMaxRowWords>;
 
 HWY_EXPORT(pack_row);
 HWY_EXPORT(unpack_row);
+HWY_EXPORT(add_row);
 
 size_t pack_row(const float* row, size_t width, Word* out) {
   return HWY_DYNAMIC_DISPATCH(pack_row)(row, width, out);
@@ -81,18 +77,7 @@ void unpack_row(const Word* packed, size_t width, float* row) {
 }
 
 size_t add_row(const Word* packed, size_t width, float* row) {
-  const Word* value = packed + mask_words(width);
-  for (size_t first = 0; first < width; first += 32) {
-    Word mask = packed[first / 32];
-    if (mask == ~Word{0}) {
-      for (size_t i = 0; i < 32; ++i) row[first + i] += std::bit_cast<float>(*value++);
-      continue;
-    }
-    for (; mask != 0; mask &= mask - 1) {
-      row[first + std::countr_zero(mask)] += std::bit_cast<float>(*value++);
-    }
-  }
-  return value - packed;
+  return HWY_DYNAMIC_DISPATCH(add_row)(packed, width, row);
 }
 
 size_t read_packed_row(wire::Reader& reader, size_t width, Word* out) {

@@ -120,6 +120,12 @@ Rows Rows::with_packed(int mode, std::span<const Key> keys,
   return result;
 }
 
+Rows Rows::with(int mode, std::vector<Block> blocks) const {
+  Rows result = *this;
+  result.push(mode, std::move(blocks));
+  return result;
+}
+
 Rows Rows::with(const Rows& newer) const {
   if (modes() == 0) return newer;
   check(newer.modes() == 0 || same_shape(newer), "a union is of rows of one shape");

@@ -43,11 +43,16 @@ class Rows {
   // Makes `out` a keys.size() x width() matrix of those keys' rows, with zeros for unknown keys.
   void gather(int mode, std::span<const Key> keys, tensor::Matrix& out) const;
 
-  // The same rows as they are packed, which last as long as this value or a copy does. Row i is
-  // null if its key is unknown, or unless wanted(i). Calls come from all threads.
-  std::vector<const Word*> locate(
-      int mode, std::span<const Key> keys,
-      absl::FunctionRef<bool(size_t)> wanted = [](size_t) { return true; }) const;
+  // Calls found(i, row) for each key that is wanted(i) and known, on all threads. A packed row
+  // lasts as long as this value or a copy does.
+  void locate(int mode, std::span<const Key> keys, absl::FunctionRef<bool(size_t)> wanted,
+              absl::FunctionRef<void(size_t, const Word*)> found) const;
+
+  // Makes on all threads the index that the next lookup would make, perhaps on one.
+  void make_index(int mode) const;
+
+  const Stack& layers(int mode) const { return stacks_.at(mode); }  // For a Scan.
+  size_t records(int mode) const;  // An upper bound on count(), which takes no walk.
 
   std::optional<std::vector<float>> find(int mode, Key key) const;
   bool contains(int mode, Key key) const;
@@ -72,6 +77,9 @@ class Rows {
   // The same from rows in their packed form. A null one is left out.
   [[nodiscard]] Rows with_packed(int mode, std::span<const Key> keys,
                                  std::span<const Word* const> rows) const;
+
+  // The same from records that are in the order of a layer.
+  [[nodiscard]] Rows with(int mode, std::vector<Block> blocks) const;
 
   // The union, in which the rows of `newer` win. Both have the same shape, or one has no modes.
   [[nodiscard]] Rows with(const Rows& newer) const;

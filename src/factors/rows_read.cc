@@ -108,11 +108,19 @@ void Rows::gather(int mode, std::span<const Key> keys, tensor::Matrix& out) cons
       [&](size_t i, const Word* row) { unpack_row(row, width_, out.row(i).data()); });
 }
 
-std::vector<const Word*> Rows::locate(int mode, std::span<const Key> keys,
-                                      absl::FunctionRef<bool(size_t)> wanted) const {
-  std::vector<const Word*> rows(keys.size());
-  find_all(mode, stacks_.at(mode), keys, wanted, [&](size_t i, const Word* row) { rows[i] = row; });
-  return rows;
+void Rows::locate(int mode, std::span<const Key> keys, absl::FunctionRef<bool(size_t)> wanted,
+                  absl::FunctionRef<void(size_t, const Word*)> found) const {
+  find_all(mode, stacks_.at(mode), keys, wanted, found);
+}
+
+void Rows::make_index(int mode) const {
+  for (const auto& layer : stacks_.at(mode)) layer->make_index();
+}
+
+size_t Rows::records(int mode) const {
+  size_t records = 0;
+  for (const auto& layer : stacks_.at(mode)) records += layer->size();
+  return records;
 }
 
 std::optional<std::vector<float>> Rows::find(int mode, Key key) const {

@@ -33,6 +33,29 @@ std::vector<float> sizes_of(const Matrix& rows, const Eigen::VectorXd& scales, b
   return sizes;
 }
 
+// They turn the squares of a row of sums into its energy.
+Eigen::VectorXd weights_of(const Floor& floor, int mode) {
+  Eigen::VectorXd weights = Eigen::VectorXd::Ones(floor.scales[0].size());
+  for (int other = 0; other < std::ssize(floor.scales); ++other) {
+    if (other != mode) weights.array() *= floor.scales[other].array().square();
+  }
+  return weights;
+}
+
+// There is at least one slab. If there are more, their labels ascend.
+Sums joined(std::vector<Sums> slabs) {
+  if (slabs.size() == 1) return std::move(slabs[0]);
+  LabelSet labels = slabs[0].labels->labels();
+  for (const Sums& slab : slabs) {
+    std::ranges::transform(labels.words, slab.labels->labels().words, labels.words.begin(),
+                           std::bit_or());
+  }
+  Sums all{Matrix(labels.size() + 1, slabs[0].rows.cols()), Subset(labels)};
+  for (float* next = all.rows.data(); const Sums& slab : slabs)
+    next = std::copy_n(slab.rows.data(), slab.labels->size() * slab.rows.stride(), next);
+  return all;
+}
+
 }  // namespace
 
 Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes, Rider* rider)
@@ -54,16 +77,13 @@ Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes, Rider* r
   for (const Junction::Wanted& own : wanted) keys_.push_back(own.keys.to_vector());
 }
 
-// A team of one reads every label's row. On a larger one, a label that no cell names costs only a
-// row of zeros, and in mode 1 usually not even that.
-bool Layout::pays_to_narrow(const Team& team, const tensor::Cells& cells) {
-  constexpr size_t kPiecesForRow = 4;
-  constexpr size_t kLabelsForZeros = 8;
+// A label that no cell names costs about as much as narrowing does for a piece, and far less in
+// mode 1.
+bool Layout::pays_to_narrow(const tensor::Cells& cells) {
+  constexpr size_t kLabelsForPiece = 8;
   size_t rows = cells.label_count();
-  if (team.size() == 1) return cells.pieces() <= kPiecesForRow * rows;
-  if (cells.modes() > kMinModes) {
-    rows -= cells.labels(1).size() - cells.labels(1).size() / kLabelsForZeros;
-  }
+  if (cells.modes() > kMinModes)
+    rows -= cells.labels(1).size() - cells.labels(1).size() / kLabelsForPiece;
   return cells.pieces() <= rows;
 }
 
@@ -175,28 +195,34 @@ void Layout::for_each_slab(const PackedRows& rows, SlabVisitor visitor) const {
   }
 }
 
-LabelSet Layout::reached(const Shards& rows, int mode, const Floor& floor) const {
+LabelSet Layout::named_by(const tensor::Cells& some, int mode) const {
+  const size_t labels = cells_.labels(mode).size();
+  return some.pieces() < labels ? LabelSet::of(labels, some.named(mode)) : named_[mode];
+}
+
+LabelSet Layout::reached(const Shards& rows, const tensor::Cells& some, int mode,
+                         const Floor& floor) const {
   const tensor::Factors factors = for_cells(rows);
   tensor::Sizes sizes;
   for (int other = 0; other < modes(); ++other) {
     if (other != mode) sizes[other] = sizes_of(factors[other], floor.scales[other], other == 0);
   }
-  return tensor::reached(cells_, factors, mode, sizes, std::sqrt(floor.energy));
+  return tensor::reached(some, factors, mode, sizes, std::sqrt(floor.energy));
 }
 
 // A cell whose row is in another slab of mode 1 counts as zero, so their MTTKRPs add up.
-void Layout::local_mttkrp(const Shards& rows, int mode, const Subset* slab, Matrix& out,
-                          tensor::Sweep* sweep) const {
+void Layout::local_mttkrp(const Shards& rows, const tensor::Cells& some, int mode,
+                          const Subset* slab, Matrix& out, tensor::Sweep* sweep) const {
   const auto for_slab = [&](tensor::Factors factors) {
     factors.subsets[mode] = slab;
     return factors;
   };
   const LabelSet* packed = rows.copies.packed();
   auto inputs = packed ? packed->split(slab_rows(1, rows.own[0].cols())) : std::vector<LabelSet>();
-  if (inputs.size() < 2) return run_kernel(cells_, for_slab(for_cells(rows)), mode, out, sweep);
+  if (inputs.size() < 2) return run_kernel(some, for_slab(for_cells(rows)), mode, out, sweep);
   Matrix sum(slab != nullptr ? slab->size() + 1 : cells_.labels(mode).size(), rows.own[0].cols());
   for (LabelSet& input : inputs) {
-    tensor::mttkrp(cells_, for_slab(rows.copies.factors(std::move(input))), mode, out);
+    tensor::mttkrp(some, for_slab(rows.copies.factors(std::move(input))), mode, out);
     for_each_row(sum.rows(), [&](size_t i) {
       std::ranges::transform(sum.row(i), out.row(i), sum.row(i).begin(), std::plus());
     });
@@ -204,18 +230,18 @@ void Layout::local_mttkrp(const Shards& rows, int mode, const Subset* slab, Matr
   out = std::move(sum);
 }
 
-void Layout::local_slabs(const Shards& rows, int mode, const LabelSet& labels,
-                         SlabVisitor visitor) const {
+void Layout::local_slabs(const Shards& rows, const tensor::Cells& some, int mode,
+                         const LabelSet& labels, SlabVisitor visitor) const {
   Matrix sums;
   const size_t most = slab_rows(mode, rows.own[0].cols());
   // A slab of sources should need few blocks, and files have them in another order than runs do.
-  const bool follows_files = mode == 0 && 2 * cells_.sealed().pieces() > cells_.pieces();
-  for (LabelSet& some :
+  const bool follows_files = mode == 0 && 2 * some.sealed().pieces() > some.pieces();
+  for (LabelSet& part :
        follows_files ? labels.split_by_position(most, cells_.labels(0)) : labels.split(most)) {
-    const Subset slab(std::move(some));
+    const Subset slab(std::move(part));
     // Numbering every label as itself would only cost time.
     const Subset* subset = slab.size() == cells_.labels(mode).size() ? nullptr : &slab;
-    local_mttkrp(rows, mode, subset, sums, nullptr);
+    local_mttkrp(rows, some, mode, subset, sums, nullptr);
     visitor(sums, subset);
   }
 }
@@ -229,28 +255,62 @@ PackedRows Layout::sum(Junction::Terms terms, int mode) const {
   return junctions_.back().sum(std::move(terms), mode);
 }
 
-std::vector<Matrix> Layout::sum(std::vector<Addend> addends, Rider* rider) const {
-  std::vector<Matrix> out(addends.size());
+Sums Layout::own_mttkrp(const Shards& rows, const tensor::Cells& some, int mode) const {
+  Sums sums;
+  if (mode + 2 < modes()) sums.labels.emplace(named_by(some, mode));
+  if (sums.labels && sums.labels->size() == cells_.labels(mode).size()) sums.labels.reset();
+  local_mttkrp(rows, some, mode, sums.subset(), sums.rows, nullptr);
+  return sums;
+}
+
+void Layout::add(Sums sums, Addend& addend) const {
+  if (alone()) return addend.slabs.push_back(std::move(sums));
+  junctions_[0].pack(sums.rows, addend.mode, addend.terms, sums.subset());
+}
+
+Layout::Addend Layout::addend(int mode, Sums sums) const {
+  Addend addend{mode};
+  add(std::move(sums), addend);
+  return addend;
+}
+
+// A pass to find the labels that are reached pays only if they need several slabs.
+Layout::Addend Layout::addend_above(const Floor& floor, Shards& rows, const tensor::Cells& some,
+                                    int mode) const {
+  if (!alone()) rows.copies.forget(mode);
+  LabelSet labels = named_by(some, mode);
+  if (labels.size() > slab_rows(mode, rows.own[0].cols()))
+    labels = reached(rows, some, mode, floor);
+  Addend addend{mode};
+  local_slabs(rows, some, mode, labels, [&](Matrix& sums, const Subset* slab) {
+    const Indexes places = strong_rows(sums, weights_of(floor, mode), floor.energy).indexes();
+    const Indexes in_slab = slab != nullptr ? slab->labels().indexes() : Indexes();
+    LabelSet strong(cells_.labels(mode).size());
+    for (const tensor::Index place : places)
+      strong.insert(slab != nullptr ? in_slab[place] : place);
+    Matrix kept(places.size() + 1, sums.cols());
+    for_each_row(places.size(),
+                 [&](size_t i) { std::ranges::copy(sums.row(places[i]), kept.row(i).begin()); });
+    add({std::move(kept), Subset(std::move(strong))}, addend);
+  });
+  return addend;
+}
+
+std::vector<Sums> Layout::sum(std::vector<Addend> addends, Rider* rider) const {
+  std::vector<Sums> out(addends.size());
   std::vector<int> modes;
-  std::vector<Junction::Terms> terms(addends.size());
+  std::vector<Junction::Terms> terms;
   for (size_t i = 0; i < addends.size(); ++i) {
-    auto [mode, rows, subset] = std::move(addends[i]);
-    modes.push_back(mode);
-    if (!alone()) {
-      junctions_[0].pack(rows, mode, terms[i], subset);
-    } else if (subset == nullptr) {
-      out[i] = std::move(rows);
-    } else {
-      PackedRows packed(keys(mode).size(), rows.cols());
-      packed.add(rows, subset);
-      packed.unpack(nullptr, out[i]);
-    }
+    modes.push_back(addends[i].mode);
+    terms.push_back(std::move(addends[i].terms));
+    if (alone()) out[i] = joined(std::move(addends[i].slabs));
   }
   for (size_t hop = 1; hop <= junctions_.size(); ++hop) {
     const auto sums = junctions_[hop - 1].sum(std::exchange(terms, {}), modes, rider);
     for (size_t i = 0; i < sums.size(); ++i) {
       if (hop == junctions_.size()) {
-        sums[i].unpack(nullptr, out[i]);
+        if (modes[i] + 1 < this->modes()) out[i].labels.emplace(sums[i].named());
+        sums[i].unpack(out[i].subset(), out[i].rows);
         continue;
       }
       terms.push_back({sums[i].cols()});
@@ -269,15 +329,15 @@ void Layout::mttkrp(Shards& rows, int mode, Matrix& out, tensor::Sweep* sweep) c
     junctions_[0].pack(sums, mode, terms, slab);
   };
   if (rows.core[mode]) {
-    local_slabs(rows, mode, rows.copies.forget(mode), pack);
+    local_slabs(rows, cells_, mode, rows.copies.forget(mode), pack);
   } else if (mode == 1 && wants_subset()) {
     rows.copies.forget(mode);
     const Floor none{
         std::vector<Eigen::VectorXd>(modes(), Eigen::VectorXd::Ones(rows.own[0].cols()))};
-    local_slabs(rows, mode, reached(rows, mode, none), pack);
+    local_slabs(rows, cells_, mode, reached(rows, cells_, mode, none), pack);
   } else {
     Matrix& part = rows.copies.dense()[mode];
-    local_mttkrp(rows, mode, nullptr, part, sweep);
+    local_mttkrp(rows, cells_, mode, nullptr, part, sweep);
     pack(part, nullptr);
   }
   sum(std::move(terms), mode).unpack(rows.core[mode].get(), out);
@@ -285,17 +345,12 @@ void Layout::mttkrp(Shards& rows, int mode, Matrix& out, tensor::Sweep* sweep) c
 
 void Layout::mttkrp(Shards& rows, int mode, const Floor* floor, SlabVisitor visitor) const {
   if (!alone()) rows.copies.forget(mode);
-  // A pass to find the labels that are reached pays only if they need several slabs.
   const size_t all = cells_.labels(mode).size();
   const bool many = floor != nullptr && all > slab_rows(mode, rows.own[0].cols());
-  const LabelSet labels = many ? reached(rows, mode, *floor) : LabelSet::all(all);
-  Eigen::VectorXd weights = Eigen::VectorXd::Ones(rows.own[0].cols());
-  for (int other = 0; floor != nullptr && other < modes(); ++other) {
-    if (other != mode) weights.array() *= floor->scales[other].array().square();
-  }
+  const LabelSet labels = many ? reached(rows, cells_, mode, *floor) : LabelSet::all(all);
   Junction::Terms terms;
-  local_slabs(rows, mode, labels, [&](Matrix& sums, const Subset* slab) {
-    if (floor != nullptr) drop_faint(sums, weights, floor->energy);
+  local_slabs(rows, cells_, mode, labels, [&](Matrix& sums, const Subset* slab) {
+    if (floor != nullptr) drop_faint(sums, weights_of(*floor, mode), floor->energy);
     alone() ? visitor(sums, slab) : junctions_[0].pack(sums, mode, terms, slab);
   });
   if (!alone()) for_each_slab(sum(std::move(terms), mode), visitor);

@@ -26,6 +26,14 @@ struct Floor {
   double energy = 0;
 };
 
+// An MTTKRP of one mode. With no rows it is all zeros.
+struct Sums {
+  tensor::Matrix rows;
+  std::optional<tensor::Subset> labels;  // If given, only these have a row, as in tensor::Factors.
+
+  const tensor::Subset* subset() const { return labels ? &*labels : nullptr; }
+};
+
 // Who owns and who needs each row that a team's cells name. This is all that tells one node from a
 // thousand: partial rows go to their owner, and a solved row goes back only to those who name it.
 // Keys travel once, on construction. A team of one keeps no copies and sends nothing.
@@ -40,7 +48,7 @@ class Layout {
          Rider* rider = nullptr);
 
   // Local: whether to give it only the labels that the cells name, which takes a copy of them.
-  static bool pays_to_narrow(const Team& team, const tensor::Cells& cells);
+  static bool pays_to_narrow(const tensor::Cells& cells);
 
   // Local.
   Team& team() const { return team_; }
@@ -54,12 +62,9 @@ class Layout {
     return alone() ? rows.owned() : rows.copies.factors();
   }
   tensor::Factors for_cells(const Shards& rows, const tensor::Cells& some) const;
-  const tensor::Matrix& for_cells(const Shards& rows, int mode) const {  // Of the last two.
+  const tensor::Matrix& for_cells(const Shards& rows, int mode) const {  // Unless it is packed.
     return alone() ? rows.own[mode] : rows.copies.dense()[mode];
   }
-
-  // Local. The new cells have the same labels, and name none that the first ones did not.
-  void replace_cells(tensor::Cells cells) { cells_ = std::move(cells); }
 
   // Local: this member's own rows of a mode, from and to their stored form.
   tensor::Matrix read(const factors::Rows& stored, int mode) const;
@@ -87,17 +92,24 @@ class Layout {
   // two. The sums of those in no slab are zeros. With a floor, so are those that would be faint.
   void mttkrp(Shards& rows, int mode, const Floor* floor, SlabVisitor visitor) const;
 
-  // One member's part of a sum. It has a row for each label of cells() in that mode, or else as its
-  // subset says. Only the rows of labels that the cells name count.
+  // Local: the MTTKRP of only `some` of this member's cells, which have the labels of cells().
+  Sums own_mttkrp(const Shards& rows, const tensor::Cells& some, int mode) const;
+
+  // One member's part of a sum, ready to be sent. Making one is local.
   struct Addend {
     int mode;
-    tensor::Matrix rows;
-    const tensor::Subset* subset = nullptr;
+    Junction::Terms terms;
+    std::vector<Sums> slabs;  // In place of those, on a team of one.
   };
+  Addend addend(int mode, Sums sums) const;  // Only the labels that the cells name count.
 
-  // Adds up each over the team, all in one exchange. A result has a row for each of keys(mode).
-  // All members give the same modes in the same order, and a mode may come more than once.
-  std::vector<tensor::Matrix> sum(std::vector<Addend> addends, Rider* rider = nullptr) const;
+  // From own_mttkrp(), for a mode before the last two, without the rows that would be faint. It
+  // spoils the copies of that mode.
+  Addend addend_above(const Floor& floor, Shards& rows, const tensor::Cells& some, int mode) const;
+
+  // Adds up each over the team, all in one exchange, for keys(mode). Every label of time gets a
+  // row. All members give the same modes in the same order, and a mode may come more than once.
+  std::vector<Sums> sum(std::vector<Addend> addends, Rider* rider = nullptr) const;
 
  private:
   bool alone() const { return team_.size() == 1; }
@@ -106,11 +118,14 @@ class Layout {
   void keep_named(int mode, size_t first, tensor::Matrix& own) const;
   size_t slab_rows(int mode, size_t cols) const;
   void for_each_slab(const PackedRows& rows, SlabVisitor visitor) const;
-  tensor::LabelSet reached(const Shards& rows, int mode, const Floor& floor) const;
-  void local_mttkrp(const Shards& rows, int mode, const tensor::Subset* slab, tensor::Matrix& out,
-                    tensor::Sweep* sweep) const;
-  void local_slabs(const Shards& rows, int mode, const tensor::LabelSet& labels,
-                   SlabVisitor visitor) const;
+  tensor::LabelSet named_by(const tensor::Cells& some, int mode) const;  // Or a few more.
+  tensor::LabelSet reached(const Shards& rows, const tensor::Cells& some, int mode,
+                           const Floor& floor) const;
+  void local_mttkrp(const Shards& rows, const tensor::Cells& some, int mode,
+                    const tensor::Subset* slab, tensor::Matrix& out, tensor::Sweep* sweep) const;
+  void local_slabs(const Shards& rows, const tensor::Cells& some, int mode,
+                   const tensor::LabelSet& labels, SlabVisitor visitor) const;
+  void add(Sums sums, Addend& addend) const;
   PackedRows sum(Junction::Terms terms, int mode) const;
 
   Team& team_;

@@ -116,13 +116,16 @@ void compare_one_exchange_with_many(Team& team) {
   std::vector<Matrix> expected;
   for (const int mode : modes) {
     layout.share(rows);
-    addends.push_back({mode});
-    tensor::mttkrp(layout.cells(), layout.for_cells(rows), mode, addends.back().rows);
+    addends.push_back(layout.addend(mode, layout.own_mttkrp(rows, layout.cells(), mode)));
     layout.mttkrp(rows, mode, expected.emplace_back());
   }
   Rider with_sums{wire::encode(std::span(mine)), Team::add};
-  const std::vector<Matrix> found = layout.sum(std::move(addends), &with_sums);
-  for (size_t i = 0; i < modes.size(); ++i) expect_near(found[i], expected[i]);
+  const std::vector<Sums> found = layout.sum(std::move(addends), &with_sums);
+  for (size_t i = 0; i < modes.size(); ++i) {
+    PackedRows packed(layout.keys(modes[i]).size(), found[i].rows.cols());
+    packed.add(found[i].rows, found[i].subset());
+    expect_near(packed.unpacked(nullptr), expected[i]);
+  }
   EXPECT_EQ(with_sums.value, of_all);
 }
 

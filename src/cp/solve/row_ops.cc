@@ -51,23 +51,27 @@ void for_each_row(size_t rows, absl::FunctionRef<void(size_t i)> body) {
 double dot(const Matrix& a, const Matrix& b) { return column_dots(a, b).sum(); }
 
 Eigen::VectorXd column_dots(const Matrix& a, const Matrix& b) {
-  const auto term = [&](size_t i) {
-    return row_of(a, i).cast<double>() * row_of(b, i).cast<double>();
-  };
-  return column_sums(a, term);
+  return column_dots(a, nullptr, b, nullptr);
 }
 
-double dot(const Matrix& a, const tensor::Subset* in_a, const Matrix& b,
-           const tensor::Subset* in_b) {
+Eigen::VectorXd column_dots(const Matrix& a, const tensor::Subset* in_a, const Matrix& b,
+                            const tensor::Subset* in_b) {
   const auto labels = in_a != nullptr ? in_a->labels().indexes() : std::vector<tensor::Index>();
-  std::vector<double> sums(chunks(a.rows()));
+  std::vector<Eigen::ArrayXd> sums(chunks(a.rows()), Eigen::ArrayXd::Zero(a.cols()));
   in_chunks(in_a != nullptr ? labels.size() : a.rows(), [&](size_t i, size_t chunk) {
     const tensor::Index label = in_a != nullptr ? labels[i] : i;
     if (in_b != nullptr && !in_b->labels().contains(label)) return;
     const auto other = row_of(b, in_b != nullptr ? (*in_b)[label] : label);
-    sums[chunk] += (row_of(a, i).cast<double>() * other.cast<double>()).sum();
+    sums[chunk] += row_of(a, i).cast<double>() * other.cast<double>();
   });
-  return std::reduce(sums.begin(), sums.end());
+  Eigen::ArrayXd total = Eigen::ArrayXd::Zero(a.cols());
+  for (const auto& sum : sums) total += sum;
+  return total;
+}
+
+double dot(const Matrix& a, const tensor::Subset* in_a, const Matrix& b,
+           const tensor::Subset* in_b) {
+  return column_dots(a, in_a, b, in_b).sum();
 }
 
 Eigen::VectorXd leanings(const Matrix& a) {
@@ -134,16 +138,6 @@ tensor::Negligible negligible(const Eigen::VectorXd& weights, double unit) {
 
 void sparsify(Matrix& rows, const Eigen::VectorXd& weights, double unit) {
   tensor::sparsify(rows, negligible(weights, unit));
-}
-
-tensor::LabelSet strong_rows(const Matrix& rows, const Eigen::VectorXd& weights, double least) {
-  static_assert(kChunkRows % 32 == 0, "no two threads share a word of the set");
-  const Eigen::ArrayXf norms = weights.array().max(0).sqrt().cast<float>();
-  tensor::LabelSet strong = tensor::LabelSet::nonzero(rows);
-  in_chunks(rows.rows(), [&](size_t i, size_t) {
-    if (strong.contains(i) && (row_of(rows, i) * norms).square().sum() < least) strong.erase(i);
-  });
-  return strong;
 }
 
 void drop_faint(Matrix& rows, const Eigen::VectorXd& weights, double least) {

@@ -19,7 +19,9 @@ double dot(const tensor::Matrix& a, const tensor::Matrix& b);
 // The same for each column.
 Eigen::VectorXd column_dots(const tensor::Matrix& a, const tensor::Matrix& b);
 
-// The sum for rows that go with subsets of one mode's labels, as in tensor::Factors.
+// Both for rows that go with subsets of one mode's labels, as in tensor::Factors.
+Eigen::VectorXd column_dots(const tensor::Matrix& a, const tensor::Subset* in_a,
+                            const tensor::Matrix& b, const tensor::Subset* in_b);
 double dot(const tensor::Matrix& a, const tensor::Subset* in_a, const tensor::Matrix& b,
            const tensor::Subset* in_b);
 

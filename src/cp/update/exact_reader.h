@@ -10,7 +10,7 @@ struct BinsToRead {
   const tensor::Cells* all = nullptr;  // This member's cells, with the round's changes.
 };
 
-// Reads all the changes once for each mode, with the kernels of a sweep.
+// Reads all the changes once for each mode but time, with the kernels of a sweep.
 class ExactReader final : public Reader {
  public:
   // The sums of mode 1 may leave out those that would add less than `least` energy to a row.
@@ -35,8 +35,9 @@ class ExactReader final : public Reader {
 
   ExactReader(Context context, const tensor::Cells& changes, Given given);
 
-  static Given given(Team& team, const tensor::Cells& changes, const BinsToRead& reading);
-  Sums mttkrp(const tensor::Cells& cells, int mode, Shards& rows, const Floor* floor = nullptr);
+  static Given given(const tensor::Cells& changes, const BinsToRead& reading);
+  void without_time(Shards& rows, absl::FunctionRef<void()> body) const;  // Its rows are ones.
+  ModeSums sum_time(Shards& rows, std::span<const OpenBin> bins);
 
   Given given_;
   std::vector<Key> read_bins_;
@@ -48,6 +49,7 @@ class ExactReader final : public Reader {
   tensor::Cells read_;
   std::vector<tensor::Cells> changes_by_bin_;
   std::vector<tensor::Cells> read_by_bin_;
+  std::vector<Sums> of_sources_;  // This member's, of each open bin's changes.
 };
 
 }  // namespace tidecp::cp

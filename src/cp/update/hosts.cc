@@ -94,8 +94,8 @@ class Comparison {
       }
     }
     if (stride_ < 1) {
-      add_scaled(step, Eigen::VectorXd::Constant(step.cols(), stride_ - 1), best);
       scale_columns(step, Eigen::VectorXd::Constant(step.cols(), stride_));
+      extrapolate(best, rows, static_cast<float>(-stride_));
     }
     const Small cross = tensor::cross(step, rows);
     added_ += tensor::gram(step) + cross + cross.transpose();
@@ -202,11 +202,10 @@ Lag sample_sources(Context context, Model model, const tensor::Cells& all, doubl
 Settled::Pointer rejudged(Context context, const Layout& layout, const Model& model) {
   std::vector<Verdicts> by_size;
   for (int mode = 0; mode + 1 < layout.modes(); ++mode) {
-    Verdicts own =
-        judge_by_size(*context.settings.update, model.summary, OwnRows(layout, model, mode), mode);
-    by_size.push_back(share_verdicts(layout, mode, std::move(own)));
+    by_size.push_back(
+        judge_by_size(*context.settings.update, model.summary, OwnRows(layout, model, mode), mode));
   }
-  return Settled::within(model.settled, layout.cells(), by_size);
+  return Settled::within(model.settled, layout, share_verdicts(layout, std::move(by_size)));
 }
 
 }  // namespace

@@ -14,33 +14,31 @@ OwnRows::OwnRows(const Layout& layout, const Model& model, int mode)
       keys_(layout.keys(mode)),
       named_(layout.team().size() == 1 ? layout.named()[mode] : LabelSet::all(keys_.size())),
       scales_(as_vector(model.summary.scales[mode])),
-      packed_(stored_.locate(mode, keys_, [&](size_t i) { return named_.contains(i); })),
-      energies_(keys_.size()) {
+      packed_(keys_.size()),
+      sizes_(keys_.size()) {
   const PerMode grams = unflattened(model.summary.grams, scales_.size());
-  loudness_weights_ = inverse_diagonal(grams[mode]).cwiseProduct(scales_.cwiseAbs2());
-  const Eigen::VectorXd weights =
-      hadamard(grams, mode).diagonal().cwiseProduct(scales_.cwiseAbs2());
-  for_each_row(packed_.size(), [&](size_t place) {
-    __builtin_prefetch(packed_[std::min(place + kAhead, packed_.size() - 1)]);
-    energies_[place] = static_cast<float>(weighed(place, weights));
-  });
-}
-
-double OwnRows::weighed(size_t place, const Eigen::VectorXd& weights_of_stored) const {
-  if (packed_[place] == nullptr) return 0;
-  double sum = 0;
-  factors::for_each_entry(packed_[place], stored_.width(), [&](size_t r, factors::Word word) {
-    const double value = std::bit_cast<float>(word);
-    sum += value * value * weights_of_stored[r];
-  });
-  return sum;
+  const Eigen::VectorXd squares = scales_.cwiseAbs2();
+  const Eigen::VectorXd energies = hadamard(grams, mode).diagonal().cwiseProduct(squares);
+  const Eigen::VectorXd shares = inverse_diagonal(grams[mode]).cwiseProduct(squares);
+  const auto weigh = [&](size_t place, const factors::Word* row) {
+    double energy = 0;
+    double loudness = 0;
+    factors::for_each_entry(row, stored_.width(), [&](size_t r, factors::Word word) {
+      const double value = std::bit_cast<float>(word);
+      energy += value * value * energies[r];
+      loudness += value * value * shares[r];
+    });
+    packed_[place] = row;
+    sizes_[place] = {static_cast<float>(energy), static_cast<float>(loudness)};
+  };
+  stored_.locate(mode, keys_, [&](size_t i) { return named_.contains(i); }, weigh);
 }
 
 void OwnRows::read_into(Shards& rows, std::optional<double> least) const {
-  const bool has_core = least && mode_ + 2 < stored_.modes();
-  LabelSet labels =
-      has_core ? LabelSet::where(keys_.size(), [&](size_t i) { return energies_[i] > *least; })
-               : LabelSet::all(keys_.size());
+  const bool has_core = mode_ + 2 < stored_.modes() && (least || named_.size() < keys_.size());
+  LabelSet labels = has_core ? named_ : LabelSet::all(keys_.size());
+  if (has_core && least)
+    labels = LabelSet::where(keys_.size(), [&](size_t i) { return energy(i) > *least; });
   const Indexes places = labels.indexes();
   rows.own.resize(stored_.modes());
   tensor::Matrix& dense = rows.own[mode_];

@@ -17,26 +17,28 @@ class OwnRows {
   // As it is stored. Null if the label is not named, or has no row.
   const factors::Word* packed(tensor::Index place) const { return packed_[place]; }
 
-  float energy(size_t place) const { return energies_[place]; }  // What it puts into the model.
+  float energy(size_t place) const { return sizes_[place].energy; }  // What it puts into the model.
 
   // The sum over the columns of the row's share of that column's squares.
-  double loudness(size_t place) const { return weighed(place, loudness_weights_); }
+  float loudness(size_t place) const { return sizes_[place].loudness; }
 
-  // Makes them that mode of `rows`. With a `least` energy, only those above it are its core, if it
-  // is a mode that can have one.
+  // Makes them that mode of `rows`. If it is a mode that can have a core, only the named ones are
+  // in it, and with a `least` energy only those above that.
   void read_into(Shards& rows, std::optional<double> least = {}) const;
 
  private:
-  double weighed(size_t place, const Eigen::VectorXd& weights_of_stored) const;
+  struct Sizes {
+    float energy = 0;
+    float loudness = 0;
+  };
 
   int mode_;
   factors::Rows stored_;
   std::span<const Key> keys_;
   tensor::LabelSet named_;
   Eigen::VectorXd scales_;
-  Eigen::VectorXd loudness_weights_;
   std::vector<const factors::Word*> packed_;
-  std::vector<float> energies_;
+  std::vector<Sizes> sizes_;
 };
 
 }  // namespace tidecp::cp

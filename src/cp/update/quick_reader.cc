@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cp/solve/row_ops.h"
 #include "tensor/loops.h"
 
 namespace tidecp::cp {
@@ -15,19 +16,20 @@ using Line = Eigen::Array<float, Matrix::kPadding, 1>;
 struct Wanted {
   int mode;
   std::optional<size_t> bin;  // An open bin, or else all the others.
-  std::optional<tensor::Subset> labels;
+  Sums sums;
 };
 
 // Adds each cell's value times its rows in these modes to its row of `out`.
 void add_products(std::span<const Sifted::Cell* const> cells, const tensor::Factors& factors,
-                  std::span<const int> modes, const Wanted& wanted, Matrix& out) {
+                  std::span<const int> modes, Wanted& wanted) {
   constexpr size_t kAhead = 12;
+  Matrix& out = wanted.sums.rows;
   const auto row_in = [&](int mode, const Sifted::Cell* cell) {
     const tensor::Subset* subset = factors.subsets[mode];
     return factors[mode].row(subset ? (*subset)[cell->index[mode]] : cell->index[mode]).data();
   };
   const auto row_out = [&](const Sifted::Cell* cell) {
-    return out.row(wanted.labels->before(cell->index[wanted.mode])).data();
+    return out.row(wanted.sums.labels->before(cell->index[wanted.mode])).data();
   };
   const auto fetch = [&](const float* row) {
     for (size_t r = 0; r < out.stride(); r += Matrix::kPadding) __builtin_prefetch(row + r);
@@ -65,11 +67,8 @@ Bytes add_whole_numbers(const Bytes& earlier, const Bytes& later) {
 
 }  // namespace
 
-// This member's part of each sum. An addend borrows the labels of what is wanted.
-struct QuickReader::Parts {
-  std::vector<Wanted> wanted;
-  std::vector<Layout::Addend> addends;
-};
+// This member's part of each sum.
+struct QuickReader::Parts : std::vector<Wanted> {};
 
 QuickReader::QuickReader(Context context, Sifted sifted)
     : Reader(context, tensor::Cells(tensor::Values::kCount, sifted.labels, {}).naming_all(),
@@ -78,7 +77,7 @@ QuickReader::QuickReader(Context context, Sifted sifted)
 
 QuickReader::Parts QuickReader::own_parts(const Shards& rows, std::span<const OpenBin> bins) const {
   const int time = layout().modes() - 1;
-  std::vector<Wanted> all{{time}};
+  Parts all{{{time}}};
   for (int mode = 0; mode < time; ++mode) {
     if (batch().unsettled[mode] == 0) continue;
     if (has_other_bins(batch(), bins)) all.push_back({mode});
@@ -92,9 +91,8 @@ QuickReader::Parts QuickReader::own_parts(const Shards& rows, std::span<const Op
     bin_of[i] = std::ranges::find(bins, labels[time][i], &OpenBin::key) - bins.begin();
 
   const tensor::Factors factors = layout().for_cells(rows);
-  std::vector<Layout::Addend> addends(all.size());
   tensor::parallel_if_large(cells_.size(), all.size(), [&](size_t i, int /*slot*/) {
-    auto& [mode, bin, subset] = all[i];
+    auto& [mode, bin, sums] = all[i];
     std::vector<const Sifted::Cell*> chosen;
     // The round adds to the sums of time, so they have a row for every label.
     const size_t count = labels[mode].size();
@@ -110,34 +108,27 @@ QuickReader::Parts QuickReader::own_parts(const Shards& rows, std::span<const Op
     for (int other = 0; other < (bin ? time : time + 1); ++other) {
       if (other != mode) others.push_back(other);
     }
-    subset.emplace(std::move(named));
-    addends[i] = {mode, Matrix(subset->size() + 1, rows.own[time].cols()), &*subset};
-    add_products(chosen, factors, others, all[i], addends[i].rows);
+    sums.rows.reset(sums.labels.emplace(std::move(named)).size() + 1, rows.own[time].cols());
+    add_products(chosen, factors, others, all[i]);
   });
-  return {std::move(all), std::move(addends)};
+  return all;
 }
 
 Small QuickReader::own_time_sums(const Parts& parts, int mode, const Shards& rows,
                                  std::span<const OpenBin> bins) const {
   const int time = layout().modes() - 1;
   const tensor::Factors factors = layout().for_cells(rows);
-  const tensor::Subset* copied = factors.subsets[mode];
   Small sums = Small::Zero(rows.own[time].cols(), bins.size());
-  const auto row_of = [&](const Matrix& matrix, size_t i) {
-    return Eigen::VectorXf::Map(matrix.row(i).data(), sums.rows()).cast<double>();
-  };
-  for (size_t part = 0; part < parts.wanted.size(); ++part) {
-    const Wanted& wanted = parts.wanted[part];
-    if (wanted.mode != mode || (mode != time && !wanted.bin)) continue;
-    for (size_t place = 0; const Index label : wanted.labels->labels().indexes()) {
-      const auto row = row_of(parts.addends[part].rows, place++);
-      if (wanted.bin) {
-        sums.col(*wanted.bin) +=
-            row.cwiseProduct(row_of(factors[mode], copied ? (*copied)[label] : label));
-        continue;
-      }
-      const auto bin = std::ranges::find(bins, layout().cells().labels(time)[label], &OpenBin::key);
-      if (bin != bins.end()) sums.col(bin - bins.begin()) = row;
+  for (const auto& [of, bin, some] : parts) {
+    if (of != mode) continue;
+    if (bin)
+      sums.col(*bin) = column_dots(some.rows, some.subset(), factors[mode], factors.subsets[mode]);
+    for (size_t label = 0; mode == time && label < some.labels->size(); ++label) {
+      const auto open =
+          std::ranges::find(bins, layout().cells().labels(time)[label], &OpenBin::key);
+      if (open == bins.end()) continue;
+      sums.col(open - bins.begin()) =
+          Eigen::VectorXf::Map(some.rows.row(label).data(), sums.rows()).cast<double>();
     }
   }
   return sums;
@@ -168,17 +159,14 @@ std::optional<Preview> QuickReader::preview(const Shards& shared, std::span<cons
 }
 
 void QuickReader::sum_all(Parts parts, size_t open_bins, Rider* rider) {
-  auto& [all, addends] = parts;
+  std::vector<Layout::Addend> addends;
+  for (Wanted& part : parts) addends.push_back(layout().addend(part.mode, std::move(part.sums)));
+  std::vector<Sums> totals = layout().sum(std::move(addends), rider);
   sums_.assign(layout().modes() - 1, {std::vector<ModeSums::OfBin>(open_bins)});
   sums_.emplace_back();
-  const bool is_alone = layout().team().size() == 1;
-  std::vector<Matrix> totals =
-      is_alone ? std::vector<Matrix>() : layout().sum(std::exchange(addends, {}), rider);
-  for (size_t i = 0; i < all.size(); ++i) {
-    ModeSums& sums = sums_[all[i].mode];
-    (all[i].bin ? sums.open[*all[i].bin].changes : sums.rest) =
-        is_alone ? Sums{std::move(addends[i].rows), std::move(all[i].labels)}
-                 : Sums{std::move(totals[i])};
+  for (size_t i = 0; i < parts.size(); ++i) {
+    ModeSums& sums = sums_[parts[i].mode];
+    (parts[i].bin ? sums.open[*parts[i].bin].changes : sums.rest) = std::move(totals[i]);
   }
 }
 

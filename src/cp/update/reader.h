@@ -7,12 +7,7 @@
 
 namespace tidecp::cp {
 
-// An MTTKRP for a layout's own labels. With no rows it is all zeros.
-struct Sums {
-  tensor::Matrix rows;
-  std::optional<tensor::Subset> labels;  // If given, only these have a row, as in tensor::Factors.
-};
-
+// For a layout's own labels.
 struct ModeSums {
   struct OfBin {
     Sums changes;             // Without the time factor.
@@ -70,8 +65,6 @@ class Reader {
         rider_{wire::encode(own_batch_), Batch::add},
         layout_(context, std::move(cells), Layout::kSlabBytes, &rider_),
         batch_(wire::decode<Batch>(rider_.value)) {}
-
-  Layout& changeable_layout() { return layout_; }
 
  private:
   Batch own_batch_;

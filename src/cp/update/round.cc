@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/parallel.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
@@ -88,6 +87,9 @@ class Round {
     book(next_.summary, cache_, batch_, {inner_.sum(), usual_});
     if (manner_.sure_residual)
       discount(next_.summary, before_, cache_, batch_, *manner_.sure_residual);
+    // No host lags much by the drift of a component that is little of each row.
+    for (const ArrayXd& drift : drifts_)
+      next_.upkeep.loud_drift += (led_ > 0).select(drift, 0).maxCoeff();
     next_.upkeep.unchecked += batch_.size();
     next_.upkeep.unsolved += batch_.size();
     next_.upkeep.is_suspect |= shares_[StepTotals::kSuspect] > policy_.most_lagging;
@@ -223,9 +225,9 @@ class Round {
     };
     for_each_open_entry([&](size_t place, int r, size_t b) { pulled(place, r) += pulls(r, b); });
 
-    Matrix& rows = rows_.own[time_];
+    const Matrix& rows = rows_.own[time_];
     Stepped stepped = step_rows(context_, {model_, cache_, time_, own_[time_], sums},
-                                {.solves_all_named = manner_.read_bins.empty()}, {}, &rows);
+                                {.solves_all_named = manner_.read_bins.empty()}, {}, &rows_);
     if (reader_.is_exact()) layout_.share(rows_, time_);
     Small now = Small::Zero(rank_, open_.bins.size());
     for_each_open_entry([&](size_t place, int r, size_t b) { now(r, b) = rows(place, r); });
@@ -246,11 +248,10 @@ class Round {
     }
   }
 
-  // Signed components may cancel, and then a small error in a scale is a large one in the model.
   bool may_foresee() const {
     double open_pieces = 0;
     for (const OpenBin& bin : open_.bins) open_pieces += batch_.pieces_in(bin.key);
-    return context_.settings.nonnegative() && context_.team.hops().size() > 1 &&
+    return context_.team.hops().size() > 1 &&
            open_pieces >= policy_.least_foreseen_share * batch_.pieces;
   }
 
@@ -283,18 +284,19 @@ class Round {
     const auto product = [&](const Small& some) -> VectorXd {
       return some.cwiseProduct(foresight.now).rowwise().sum();
     };
-    const ArrayXd energies = hadamard(cache_.grams()).diagonal();
+    const Small energies = hadamard(cache_.grams());
     const double most = policy_.most_foreseen_energy * batch_.pieces * mean_energy(before_);
     for (int mode = 0; mode < time_; ++mode) {
       foresight.taken.emplace_back(share_taken(product(preview.time_sums[mode]), product(sums)));
-      const ArrayXd moves =
+      const VectorXd moves =
           foresight.cache
               .best_scales(mode, Small::Zero(rank_, rank_),
                            foresight.cache.shortfall(mode) * foresight.taken.back())
               .array() -
           1;
-      const bool is_calm = (moves.abs() <= policy_.most_foreseen_scaling).all() &&
-                           (moves.square() * energies).sum() <= most;
+      // Components may cancel, so this is the energy of the whole move and not that of each.
+      const bool is_calm = moves.cwiseAbs().maxCoeff() <= policy_.most_foreseen_scaling &&
+                           moves.dot(energies * moves) <= most;
       if (!is_calm) return std::nullopt;
     }
     return foresight;
@@ -325,9 +327,9 @@ class Round {
   void write(int mode, Stepped& stepped, const VectorXd& factors) {
     auto scales = as_vector(next_.summary.scales[mode]);
     scales.array() *= factors.array();
-    parallel_for(stepped.rows.size(),
-                 [&](size_t i, int /*slot*/) { stepped.rows[i].scale(scales.cwiseInverse()); });
-    next_.rows = Outbox::written(stepped.rows, next_.rows, mode);
+    const Eigen::VectorXf inverses = scales.cwiseInverse().cast<float>();
+    factors::scale_columns(stepped.rows, {inverses.data(), static_cast<size_t>(rank_)});
+    next_.rows = next_.rows.with(mode, std::move(stepped.rows));
   }
 
   // Gives the open bins their new rows, and decides whether the round aligns the other modes.
@@ -363,7 +365,7 @@ class Round {
       const ModeSums sums = reader_.sum(mode, rows_, open_.bins, cache_.grams());
       const bool is_read_again = reader_.is_exact() && mode != 1;
       steps.push_back(step_rows(context_, {model_, cache_, mode, own_[mode], sums}, options_,
-                                open_.bins, is_read_again ? &rows_.own[mode] : nullptr));
+                                open_.bins, is_read_again ? &rows_ : nullptr));
       if (is_read_again) layout_.share(rows_, mode);
     }
     return steps;
@@ -394,14 +396,15 @@ class Round {
 
   // For a step that is summed, and whose untouched rows got these `scales`.
   void book_mode(int mode, Stepped& stepped, const VectorXd& scales) {
-    const auto& [move, products, counts, loud] = stepped.totals;
+    const auto& [move, products, counts, loud, led] = stepped.totals;
     // Differences lose more to rounding, but only they allow for the rows that were left alone.
     inner_ = options_.solves_all_named ? VectorXd(products.col(1))
                                        : inner_ + products.col(1) - products.col(0);
     const Small gram = cache_.grams()[mode];
     cache_.advance(mode, move, scales);
     follow_mode(mode, gram, scales, products);
-    next_.upkeep.loud_drift += loud_drift(loud, gram, cache_.shared()[mode]);
+    drifts_.push_back(loud_drifts(loud, gram, cache_.shared()[mode]));
+    if (mode <= 1) led_ += led.array();
     verdicts[mode] = std::move(stepped.verdicts);
     shares_ = shares_.max((counts.array() - kStrayRows) / std::max(counts(StepTotals::kRead), 1.0));
   }
@@ -447,7 +450,9 @@ class Round {
   Model next_ = model_;
   OpenSums open_;
   std::array<bool, kMaxModes> is_solved_{};
-  VectorXd inner_;  // <changes, each component of the new model>
+  std::vector<ArrayXd> drifts_;         // Of each mode that has moved. See loud_drifts().
+  ArrayXd led_ = ArrayXd::Zero(rank_);  // See StepTotals::led.
+  VectorXd inner_;                      // <changes, each component of the new model>
   ArrayXd shares_ = ArrayXd::Zero(StepTotals::kCounts);  // Of the read rows, in the worst mode.
   double usual_ = 0;                                     // <changes, a usual time bin>
 };
@@ -481,10 +486,9 @@ Model flush_round(Context context, const Model& model, const Cells& changes,
                .least_peer = context.settings.update->least_peer * unit,
                .sure_residual = terms.quick_residual});
   Model next = round.run();
-  std::vector<Verdicts>& verdicts = round.verdicts;
-  for (int mode = 0; mode < std::ssize(verdicts); ++mode)
-    verdicts[mode] = share_verdicts(reader.layout(), mode, std::move(verdicts[mode]));
-  if (verdicts.empty() || reader.layout().cells().empty()) return next;
+  if (round.verdicts.empty()) return next;
+  std::vector<Verdicts> verdicts = share_verdicts(reader.layout(), std::move(round.verdicts));
+  if (reader.layout().cells().empty()) return next;
   next.settled = Settled::with(model.settled, {.labels = reader.given_labels(),
                                                .named = reader.given_named(),
                                                .is_narrowed = reader.is_narrowed(),

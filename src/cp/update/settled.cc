@@ -12,21 +12,26 @@ using tensor::LabelSet;
 constexpr size_t kSpareOneIn = 16;
 
 // They travel as rows of one column. Most are zeros, which cost nothing.
-Verdicts share_verdicts(const Layout& layout, int mode, Verdicts own) {
+std::vector<Verdicts> share_verdicts(const Layout& layout, std::vector<Verdicts> own) {
   if (layout.team().size() == 1) return own;
-  Shards marks{std::vector<tensor::Matrix>(layout.modes())};
-  marks.core.set(mode, LabelSet::where(own.size(), [&](size_t i) { return own[i] != 0; }));
-  std::erase(own, 0);
-  marks.own[mode].reset(own.size() + 1, 1);
-  for (size_t i = 0; i < own.size(); ++i) marks.own[mode](i, 0) = own[i];
-  layout.share(marks, mode);
+  Shards marks;
+  own.emplace_back(layout.keys(layout.modes() - 1).size());
+  for (int mode = 0; Verdicts & some : own) {
+    marks.core.set(mode++, LabelSet::where(some.size(), [&](size_t i) { return some[i] != 0; }));
+    std::erase(some, 0);
+    tensor::Matrix& rows = marks.own.emplace_back(some.size() + 1, 1);
+    for (size_t i = 0; i < some.size(); ++i) rows(i, 0) = some[i];
+  }
+  layout.share(marks);
 
   const tensor::Factors copies = marks.copies.factors();
-  const Indexes marked = copies.subsets[mode]->labels().indexes();
-  Verdicts named(layout.cells().labels(mode).size());
-  for (size_t i = 0; i < marked.size(); ++i) {
-    const float sent = copies[mode](i, 0);
-    named[marked[i]] = sent > 0 && sent <= UINT8_MAX ? static_cast<Verdict>(sent) : kUnjudged;
+  std::vector<Verdicts> named;
+  for (int mode = 0; mode + 1 < layout.modes(); ++mode) {
+    Verdicts& some = named.emplace_back(layout.cells().labels(mode).size());
+    for (size_t i = 0; const Index label : copies.subsets[mode]->labels().indexes()) {
+      const float sent = copies[mode](i++, 0);
+      some[label] = sent > 0 && sent <= UINT8_MAX ? static_cast<Verdict>(sent) : kUnjudged;
+    }
   }
   return named;
 }
@@ -68,14 +73,13 @@ Settled::Pointer Settled::with(const Pointer& earlier, const News& news) {
   return std::make_shared<const Settled>(std::move(settled));
 }
 
-Settled::Pointer Settled::within(const Pointer& earlier, const tensor::Cells& all,
+Settled::Pointer Settled::within(const Pointer& earlier, const Layout& layout,
                                  std::span<const Verdicts> by_size) {
-  if (!earlier || all.empty()) return nullptr;
-  Settled settled(earlier.get(), all.labels());
-  const std::vector<Indexes> named = all.named();
+  if (!earlier || layout.cells().empty()) return nullptr;
+  Settled settled(earlier.get(), layout.cells().labels());
   for (size_t mode = 0; mode < settled.modes_.size(); ++mode) {
     Verdicts kept(settled.modes_[mode].size(), kUnjudged);
-    for (const Index i : named[mode]) {
+    for (const Index i : layout.named()[mode].indexes()) {
       const Verdict before = settled.modes_[mode][i];
       if (before != kUnjudged) kept[i] = (before & (kRestless | kAudible)) | by_size[mode][i];
     }

@@ -21,9 +21,9 @@ inline constexpr Verdict kUnjudged = 16 | kRestless | kAudible;  // It may not e
 inline constexpr int kBurstShift = 5;
 inline constexpr int kNoBurst = 7;  // A block would show only a part of so large a one.
 
-// Collective. Turns the owners' verdicts on one mode into those on the labels of the layout's
-// cells.
-Verdicts share_verdicts(const Layout& layout, int mode, Verdicts own);
+// Collective. Turns the owners' verdicts, on each mode but time, into those on the labels of the
+// layout's cells.
+std::vector<Verdicts> share_verdicts(const Layout& layout, std::vector<Verdicts> own);
 
 // For each of a member's labels, in each mode but time, the verdict of the last flush that named it
 // here. A cell is *settled* in a mode, and may wait for a flush, if its label there is not
@@ -46,9 +46,9 @@ class Settled {
   };
   static Pointer with(const Pointer& earlier, const News& news);  // `earlier` may be null.
 
-  // After rows were solved from `all` cells, whose labels then have these verdicts `by_size`. No
-  // other label need have a row.
-  static Pointer within(const Pointer& earlier, const tensor::Cells& all,
+  // After rows were solved from all cells, which the layout has, and whose labels then have these
+  // verdicts `by_size`. No other label need have a row.
+  static Pointer within(const Pointer& earlier, const Layout& layout,
                         std::span<const Verdicts> by_size);
 
   // The same verdicts, for every index in `labels`. That is free while a store only gains labels,

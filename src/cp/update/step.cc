@@ -1,133 +1,133 @@
 #include "cp/update/step.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "cp/solve/row_ops.h"
-#include "cp/solve/row_solver.h"
-#include "cp/update/judge.h"
+#include "cp/update/row_step.h"
 #include "cp/update_policy.h"
+#include "factors/scan.h"
 #include "tensor/loops.h"
 
 namespace tidecp::cp {
 namespace {
 
+using factors::HashRange;
 using factors::Word;
 using tensor::Index;
 using tensor::LabelSet;
 using tensor::Matrix;
 
+// The rows are stepped in parts, each a range of their hashes. So a part walks the stored sums
+// beside its rows, and what it writes is in the order of a layer.
+constexpr size_t kLeastPartRows = 2048;
 constexpr size_t kPartsPerThread = 4;
 
-// The small matrices of one step.
-struct Rule {
-  Rule(Settings settings, const Summary& summary, int mode, const Cache& cache,
-       std::span<const OpenBin> bins, StepOptions options)
-      : normal(hadamard(cache.grams(), mode)),
-        unit(unit_energy(summary.energy, summary.nonzeros)),
-        solver(settings.factors, normal, unit),
-        shortfall(cache.shortfall(mode)),
-        tolerance(options.period ? 0 : settings.update->tolerance) {
-    if (options.aligns) {
-      damping = ridge_inverse(normal, settings.update->aligning_ridge) * normal *
-                (1 + settings.update->aligning_ridge);
-      for (const OpenBin& bin : bins) {
-        if (!bin.is_summed()) continue;
-        unsummed -= bin.aligned.asDiagonal() * cache.within_bin(mode) * bin.drift().asDiagonal();
-      }
-      unsummed *= damping;
-      shortfall += unsummed;
-    }
-    // A scale moves every row, so it is worth as much error as one row is.
-    Eigen::ArrayXd shrinkage = unsummed.diagonal().cwiseProduct(inverse_diagonal(normal));
-    const Eigen::VectorXd matters = (shrinkage.abs() > tolerance).cast<double>();
-    unsummed *= matters.asDiagonal();
-    if_left = 1 + shrinkage * matters.array();
-  }
+constexpr size_t kFewActive = 256;
 
-  Small normal;
-  double unit;
-  RowSolver solver;
-  Small shortfall;  // With the model's side of the alignment.
-  double tolerance;
-  Small damping;
-  Small unsummed = Small::Zero(normal.rows(), normal.cols());
-  Eigen::VectorXd if_left;  // About the scale of a row that is left alone.
-  Eigen::VectorXd norms = normal.diagonal().cwiseAbs().cwiseSqrt();
-};
+Matrix in_floats(const Small& small) {
+  Matrix padded(small.rows(), small.cols());
+  using ByRows = Eigen::Matrix<float, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
+  ByRows::Map(padded.data(), small.rows(), padded.stride()).leftCols(small.cols()) =
+      small.cast<float>();
+  return padded;
+}
 
 class Stepper {
  public:
-  Stepper(Context context, const StepInput& input, StepOptions options, std::span<OpenBin> bins,
-          Matrix* dense)
-      : context_(context),
-        model_(input.model),
-        mode_(input.mode),
-        gram_(input.cache.grams()[mode_]),
-        own_(input.own),
-        sums_(input.sums),
-        options_(options),
-        bins_(bins),
-        dense_(dense),
-        rule_(context.settings, model_.summary, mode_, input.cache, bins_, options),
-        time_norms_(input.cache.grams().back().diagonal().cwiseAbs().cwiseSqrt()) {
-    if (options.period) judge_.emplace(policy_, input, bins, *options.period);
+  Stepper(Context context, const StepInput& input, StepOptions options, std::span<OpenBin> bins)
+      : context_(context), input_(input), options_(options), bins_(bins) {
+    if (options.aligns) {
+      damping_ =
+          ridge_inverse(normal_, policy_.aligning_ridge) * normal_ * (1 + policy_.aligning_ridge);
+      for (const OpenBin& bin : bins) {
+        if (!bin.is_summed()) continue;
+        unsummed_ -=
+            bin.aligned.asDiagonal() * input.cache.within_bin(mode_) * bin.drift().asDiagonal();
+      }
+      unsummed_ *= damping_;
+    }
   }
 
-  Stepped run() && {
-    if (judge_) stepped_.verdicts = judge_by_size(policy_, model_.summary, own_, mode_);
-    const std::vector<Chosen> rows = choose_rows();
-    const size_t chunks = tensor::divide_up(rows.size(), Chunk::kRows);
-    const size_t parts = std::min<size_t>(chunks, kPartsPerThread * thread_count());
-    totals_.assign(parts, stepped_.totals);
-    stepped_.rows.resize(parts);
-    active_.assign(bins_.size(), stepped_.rows);
-    resting_ = active_;
-    std::vector<Chunk> by_slot(thread_count(), {.open = std::vector<Chunk::OfBin>(bins_.size())});
-    parallel_for(parts, [&](size_t part, int slot) {
-      Chunk& chunk = by_slot[slot];
-      for (size_t i = part; i < chunks; i += parts) {
-        load(tensor::slice(rows, i * Chunk::kRows, Chunk::kRows), chunk);
-        solve(chunk);
-        keep_sums(chunk, judge(chunk, part), part);
-        keep_rows(chunk, part);
-      }
+  Stepped run(Shards* dense) && {
+    // A scale moves every row, so it is worth as much error as one row is.
+    const Eigen::ArrayXd shrinkage = unsummed_.diagonal().cwiseProduct(inverse_diagonal(normal_));
+    const Eigen::VectorXd matters = (shrinkage.abs() > tolerance()).cast<double>();
+    Stepped stepped{{context_.settings.rank, bins_.size()}, unsummed_ * matters.asDiagonal()};
+    if (options_.period) stepped.verdicts = judge_by_size(policy_, model_.summary, own_, mode_);
+
+    std::vector<Part> parts = deal(stepped.verdicts);
+    const RowRule rule = parts.empty() ? RowRule() : row_rule(1 + shrinkage * matters.array());
+    if (!parts.empty()) make_indexes();
+    std::vector<std::optional<SteppedRows>> results(parts.size());
+    parallel_for(parts.size(), [&](size_t i, int /*slot*/) {
+      results[i] = step_listed(rule, sums_, list(std::move(parts[i])), stepped.verdicts, dense);
     });
-    for (StepTotals& part : totals_) {
-      const std::vector<Small*> from = part.parts();
-      for (size_t i = 0; i < from.size(); ++i) *stepped_.totals.parts()[i] += *from[i];
+
+    const auto join = [&](auto blocks_of) {
+      Blocks all;
+      for (auto& result : results) std::ranges::move(blocks_of(*result), std::back_inserter(all));
+      return all;
+    };
+    stepped.rows = join([](SteppedRows& some) -> Blocks& { return some.rows; });
+    for (auto& result : results) {
+      const std::vector<Small*> from = result->totals.parts();
+      for (size_t i = 0; i < from.size(); ++i) *stepped.totals.parts()[i] += *from[i];
     }
-    store_sums();
-    return std::move(stepped_);
+    for (size_t b = 0; b < bins_.size(); ++b) {
+      store_sums(bins_[b], join([b](SteppedRows& some) -> Blocks& { return some.active[b]; }),
+                 join([b](SteppedRows& some) -> Blocks& { return some.resting[b]; }));
+    }
+    return stepped;
   }
 
  private:
+  // A named label. Unless it `is_needed`, it is stepped only if it has open sums, and is listed so
+  // that it then gets a verdict.
+  struct Candidate {
+    uint64_t hash;
+    Index label;
+    bool is_needed;
+  };
+
+  struct Part {
+    HashRange range;
+    std::vector<Candidate> candidates;
+  };
+
   bool rebuilds() const { return options_.aligns && options_.period; }
+  bool walks_active() const { return options_.aligns || steps_all_active_; }
+  bool needs_resting() const { return options_.aligns || options_.is_complete; }
+  double tolerance() const { return options_.period ? 0 : policy_.tolerance; }
 
   // A restless row has no changes that wait, so it is too large by the shortfall of each quick
   // round that leaves it alone. All are stepped if the round's cost then still follows its changes.
   bool can_step_all_active() const {
     if (options_.is_complete) return false;
-    size_t active = 0;
-    for (const OpenBin& bin : bins_) {
-      const size_t count = bin.active.rough_count(mode_);
-      if (count > 0 && !bin.is_sorted) return false;
-      active += count;
-    }
-    return active > 0 && active <= std::max(own_.keys().size(), Chunk::kRows);
+    const auto total = [&](size_t (factors::Rows::*count)(int) const) {
+      size_t sum = 0;
+      for (const OpenBin& bin : bins_) sum += (bin.active.*count)(mode_);
+      return sum;
+    };
+    const auto is_unsorted = [&](const OpenBin& bin) {
+      return !bin.is_sorted && bin.active.records(mode_) > 0;
+    };
+    const size_t records = total(&factors::Rows::records);
+    const size_t most = std::max(own_.keys().size(), kFewActive);
+    return records > 0 && std::ranges::none_of(bins_, is_unsorted) &&
+           (records <= most || total(&factors::Rows::rough_count) <= most);
   }
 
-  // The places of the rows that the changes pull at hard enough.
+  // The labels whose rows the changes pull at hard enough.
   LabelSet pulled_rows() const {
     LabelSet pulled(own_.keys().size());
     const auto add = [&](const Sums& sums, const Eigen::VectorXd& weights) {
       if (sums.rows.rows() == 0) return;
-      const Indexes places = sums.labels ? sums.labels->labels().indexes() : Indexes();
+      const Indexes labels = sums.labels ? sums.labels->labels().indexes() : Indexes();
       for (const Index i : strong_rows(sums.rows, weights, options_.least_pull).indexes())
-        pulled.insert(sums.labels ? places[i] : i);
+        pulled.insert(sums.labels ? labels[i] : i);
     };
-    const Eigen::VectorXd weights = inverse_diagonal(rule_.normal);
+    const Eigen::VectorXd weights = inverse_diagonal(normal_);
     add(sums_.rest, weights);
     for (size_t b = 0; b < bins_.size(); ++b) {
       const Eigen::VectorXd in_bin = weights.cwiseProduct(
@@ -138,212 +138,206 @@ class Stepper {
     return pulled;
   }
 
-  // Those, the ones that are forced, and then those that are only aligned.
-  std::vector<Chosen> choose_rows() {
-    const LabelSet pulled = pulled_rows();
-    std::vector<Chosen> rows;
-    std::vector<Chosen> spare;  // They need their place if they are aligned, to get a verdict.
-    for (const Index place : own_.named().indexes()) {
-      const auto row = [&] { return Chosen{own_.keys()[place], place, own_.packed(place)}; };
-      if (pulled.contains(place) || is_forced(place)) {
-        rows.push_back(row());
-      } else if (rebuilds() && stepped_.verdicts[place] != 0) {
-        spare.push_back(row());
-      }
-    }
-    if (options_.aligns || steps_all_active_) add_summed(spare, rows);
-    return rows;
-  }
-
   // Such a row is solved and stored even if no change pulls at it.
-  bool is_forced(Index place) const {
-    if (place == Chosen::kNotNamed) return false;
+  bool is_forced(Index label) const {
     const size_t width = context_.settings.rank;
-    const Word* packed = own_.packed(place);
+    const Word* packed = own_.packed(label);
     return packed == nullptr || (options_.solves_all_named &&
                                  factors::packed_words(packed, width) > factors::mask_words(width));
   }
 
-  // Adds the labels that have open sums, and are not among the `rows` yet.
-  void add_summed(std::span<const Chosen> spare, std::vector<Chosen>& rows) const {
-    std::vector<Key> summed;
+  // There are no parts if there is no row to step.
+  std::vector<Part> deal(const Verdicts& verdicts) const {
+    const LabelSet pulled = pulled_rows();
+    std::vector<Candidate> all;
+    for (const Index label : own_.named().indexes()) {
+      const bool is_needed = pulled.contains(label) || is_forced(label);
+      if (is_needed || (rebuilds() && verdicts[label] != 0))
+        all.push_back({hash(own_.keys()[label], mode_), label, is_needed});
+    }
+    size_t rows = all.size();
     for (const OpenBin& bin : bins_) {
-      std::ranges::copy(bin.active.keys(mode_), std::back_inserter(summed));
-      if (rebuilds()) std::ranges::copy(bin.resting.keys(mode_), std::back_inserter(summed));
+      if (walks_active()) rows = std::max(rows, bin.active.records(mode_));
+      if (rebuilds()) rows = std::max(rows, bin.resting.records(mode_));
     }
-    if (summed.empty()) return;
-    // A label that is among the rows maps to null.
-    absl::flat_hash_map<Key, const Chosen*> seen;
-    seen.reserve(std::max(rows.size() + spare.size(), summed.size()));
-    for (const Chosen& row : rows) seen.emplace(row.key, nullptr);
-    for (const Chosen& row : spare) seen.emplace(row.key, &row);
-    const NodeId self = context_.team.members()[context_.team.seat()];
-    std::vector<Key> others;
-    for (const Key key : summed) {
-      const auto [entry, is_new] = seen.emplace(key, nullptr);
-      if (entry->second != nullptr) rows.push_back(*std::exchange(entry->second, nullptr));
-      // The sums of a tile that has moved follow it only at the next flush.
-      if (is_new && (context_.team.size() == 1 ||
-                     context_.placement.owner_at(row_position(mode_, key)) == self))
-        others.push_back(key);
+    if (rows == 0) return {};
+    if (all.empty()) return {Part()};
+
+    // Equal spans of the hashes that occur.
+    const auto [least, most] = std::ranges::minmax(all, {}, &Candidate::hash);
+    const size_t wanted =
+        std::clamp<size_t>(rows / kLeastPartRows, 1, kPartsPerThread * thread_count());
+    const int bits = std::min<int>(std::bit_width((most.hash - least.hash) / wanted), 63);
+    std::vector<Part> parts(wanted == 1 ? 1 : ((most.hash - least.hash) >> bits) + 1);
+    for (size_t i = 1; i < parts.size(); ++i) {
+      parts[i].range.first = least.hash + (i << bits);
+      parts[i - 1].range.last = parts[i].range.first - 1;
     }
-    const std::vector<const Word*> packed = model_.rows.locate(mode_, others);
-    for (size_t i = 0; i < others.size(); ++i)
-      rows.push_back({others[i], Chosen::kNotNamed, packed[i]});
+    for (const Candidate& one : all)
+      parts[std::min((one.hash - least.hash) >> bits, parts.size() - 1)].candidates.push_back(one);
+    return parts;
   }
 
-  void load(std::span<const Chosen> rows, Chunk& chunk) const {
-    chunk.start(rows, as_vector(model_.summary.scales[mode_]));
-    chunk.pick(sums_.rest, chunk.news);
-    if (options_.aligns) chunk.missed.reset(rows.size(), chunk.news.cols());
+  void make_indexes() const {
+    for (const OpenBin& bin : bins_) {
+      if (!walks_active()) bin.active.make_index(mode_);
+      if (needs_resting() && !rebuilds()) bin.resting.make_index(mode_);
+    }
+  }
+
+  // The part's candidates, and the labels in its range that have open sums and are aligned.
+  RowList list(Part part) const {
+    const std::span<const Key> keys = own_.keys();
+    boost::sort::pdqsort_branchless(
+        part.candidates.begin(), part.candidates.end(), [&](Candidate a, Candidate b) {
+          return a.hash != b.hash ? a.hash < b.hash : keys[a.label] < keys[b.label];
+        });
+    RowList list{.open = std::vector<RowList::OfBin>(bins_.size())};
+    std::vector<std::pair<factors::Scan, std::vector<const Word*>*>> walks;
     for (size_t b = 0; b < bins_.size(); ++b) {
-      auto& [changes, active, all] = chunk.open[b];
-      chunk.pick(sums_.open[b].changes, changes);
-      add_scaled(changes, bins_[b].row, chunk.news);
-      if (!bins_[b].is_summed()) continue;
-      active = changes;
-      bins_[b].active.gather(mode_, chunk.keys, chunk.spare);
-      add_scaled(chunk.spare, bins_[b].scales[mode_], active);
-      all = active;
-      if (!options_.aligns && !options_.is_complete) continue;
-      bins_[b].resting.gather(mode_, chunk.keys, chunk.spare);
-      add_scaled(chunk.spare, bins_[b].scales[mode_], all);
-      tensor::multiply_add(chunk.previous, bins_[b].crosstalk[mode_], all);
-      const std::optional<Sums>& read = sums_.open[b].all;
-      if (!read) continue;
-      chunk.pick(*read, active);
-      if (bins_[b].state == OpenBin::State::kReread) {
-        subtract(active, all, all);
-        add_scaled(all, bins_[b].aligned, chunk.missed);
-      }
-      all = active;
+      const auto walk = [&](const factors::Rows& sums, std::vector<const Word*>& found) {
+        if (sums.records(mode_) > 0)
+          walks.emplace_back(factors::Scan(sums.layers(mode_), part.range), &found);
+      };
+      if (walks_active()) walk(bins_[b].active, list.open[b].active);
+      if (rebuilds()) walk(bins_[b].resting, list.open[b].resting);
     }
+
+    std::vector<RowList::Row> named(part.candidates.size());
+    std::ranges::transform(part.candidates, named.begin(), [&](const Candidate& one) {
+      return RowList::Row{
+          {one.hash, keys[one.label]}, one.label, is_forced(one.label), own_.packed(one.label)};
+    });
+    for (size_t next = 0;;) {
+      std::optional<factors::Place> summed;
+      for (const auto& [scan, found] : walks) {
+        if (!scan.done() && (!summed || scan.place() < *summed)) summed = scan.place();
+      }
+      if (!summed && next == named.size()) break;
+      const bool is_named = next < named.size() && (!summed || named[next].place <= *summed);
+      const RowList::Row row = is_named ? named[next] : RowList::Row{*summed};
+      const bool is_listed =
+          is_named ? part.candidates[next++].is_needed || row.place == summed : owns(row.place);
+      if (is_listed) list.rows.push_back(row);
+      for (auto& [scan, found] : walks) {
+        const bool is_here = !scan.done() && scan.place() == row.place;
+        if (is_listed) found->push_back(is_here ? scan.record().row() : nullptr);
+        if (is_here) scan.next();
+      }
+    }
+    look_up_rest(list);
+    return list;
   }
 
-  void solve(Chunk& chunk) const {
-    chunk.now = chunk.previous;
-    // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
-    if (!model_.summary.accounts.trusted()) return;
-    chunk.pull = chunk.news;
-    tensor::multiply_add(chunk.previous, rule_.shortfall, chunk.pull);
-    if (options_.aligns) {
-      chunk.spare = chunk.missed;
-      for (size_t b = 0; b < bins_.size(); ++b) {
-        if (!bins_[b].is_summed()) continue;
-        add_scaled(chunk.open[b].all, bins_[b].drift(), chunk.spare);
-        add_scaled(chunk.open[b].changes, -bins_[b].drift(), chunk.spare);
-      }
-      tensor::multiply_add(chunk.spare, rule_.damping, chunk.pull);
-    }
-    rule_.solver.step(chunk.pull, chunk.now);
+  // The sums of a tile that has moved follow it only at the next flush.
+  bool owns(const factors::Place& place) const {
+    const Team& team = context_.team;
+    return team.size() == 1 ||
+           context_.placement.owner_at(place.hash & kSliceMask) == team.members()[team.seat()];
   }
 
-  // Outside a flush every row counts as restless.
-  Verdicts judge(const Chunk& chunk, size_t part) {
-    Verdicts verdicts(chunk.rows.size(), kRestless);
-    if (!judge_) return verdicts;
-    verdicts = judge_->by_step(chunk, totals_[part].counts);
-    for (size_t i = 0; i < verdicts.size(); ++i) {
-      const Index place = chunk.rows[i].place;
-      if (place != Chosen::kNotNamed) stepped_.verdicts[place] |= verdicts[i];
-    }
-    return verdicts;
-  }
-
-  void keep_sums(Chunk& chunk, const Verdicts& verdicts, size_t part) {
-    const Eigen::VectorXd weights =
-        inverse_diagonal(rule_.normal).cwiseProduct(time_norms_.cwiseAbs2());
-    for (size_t b = 0; b < bins_.size(); ++b) {
-      if (!bins_[b].is_summed()) continue;
-      auto& [changes, sums, all] = chunk.open[b];
-      if (rebuilds()) sums = all;
-      sparsify(sums, weights, rule_.unit);
-      LabelSet kept = strong_rows(sums, weights, policy_.least_open_energy * rule_.unit);
-      if (!rebuilds() && !sums_.open[b].all) {
-        std::ranges::transform(LabelSet::nonzero(changes).words, kept.words, kept.words.begin(),
-                               std::bit_and());
-      }
-      scale_columns(sums, bins_[b].scales[mode_].cwiseInverse());
-      for (const Index i : kept.indexes()) {
-        const bool rests = rebuilds() && (verdicts[i] & kRestless) == 0;
-        (rests ? resting_ : active_)[b][part].add(chunk.keys[i], sums.row(i));
-      }
-    }
-  }
-
-  void keep_rows(Chunk& chunk, size_t part) {
-    const LabelSet pulled = LabelSet::nonzero(chunk.news);
-    std::optional<Eigen::Array<bool, Eigen::Dynamic, 1>> is_off;
-    if (options_.aligns || steps_all_active_) {
-      const double tolerance = steps_all_active_ ? 0 : rule_.tolerance;
-      chunk.spare = chunk.now;
-      add_scaled(chunk.previous, -rule_.if_left, chunk.spare);
-      is_off = row_norms(chunk.spare, rule_.norms).square() >
-               row_norms(chunk.previous, tolerance * rule_.norms).square() +
-                   static_cast<float>(policy_.least_move * rule_.unit);
-    }
-    for (size_t i = 0; i < chunk.keys.size(); ++i) {
-      const Index place = chunk.rows[i].place;
-      if (!pulled.contains(i) && !is_forced(place) && !(is_off && (*is_off)[i])) {
-        std::ranges::fill(chunk.previous.row(i), 0.0F);
-        std::ranges::fill(chunk.now.row(i), 0.0F);
-        continue;
-      }
-      stepped_.rows[part].add(chunk.keys[i], chunk.now.row(i));
-      if (dense_ != nullptr && place != Chosen::kNotNamed)
-        std::ranges::copy(chunk.now.row(i), dense_->row(place).begin());
-    }
-
-    auto& [move, products, counts, loud] = totals_[part];
-    Matrix& step = chunk.pull = chunk.now;
-    subtract(chunk.now, chunk.previous, step);
-    move.previous_by_previous += tensor::gram(chunk.previous);
-    move.previous_by_step += tensor::cross(chunk.previous, step);
-    move.step_by_step += tensor::gram(step);
-    const auto add_products = [&, &products = products](const Matrix& sums, size_t pair) {
-      products.col(2 * pair) += column_dots(sums, chunk.previous);
-      products.col(2 * pair + 1) += column_dots(sums, chunk.now);
+  // The rows that are not named, and the sums that were not walked.
+  void look_up_rest(RowList& list) const {
+    std::vector<Key> keys(list.rows.size());
+    std::ranges::transform(list.rows, keys.begin(), [](const auto& row) { return row.place.key; });
+    model_.rows.locate(
+        mode_, keys, [&](size_t i) { return list.rows[i].label == RowList::kNotNamed; },
+        [&](size_t i, const Word* row) { list.rows[i].packed = row; });
+    const auto look_up = [&](const factors::Rows& sums, std::vector<const Word*>& found) {
+      found.resize(sums.records(mode_) > 0 ? keys.size() : 0);
+      sums.locate(
+          mode_, keys, [](size_t) { return true; },
+          [&](size_t i, const Word* row) { found[i] = row; });
     };
-    add_products(chunk.news, 0);
-    if (mode_ != 1 && !sums_.open.empty()) add_loud(chunk, gram_, policy_.least_loud, loud);
-    for (size_t b = 0; options_.is_complete && b < bins_.size(); ++b) {
-      if (bins_[b].is_summed()) add_products(chunk.open[b].all, b + 1);
+    for (size_t b = 0; b < bins_.size(); ++b) {
+      if (!walks_active()) look_up(bins_[b].active, list.open[b].active);
+      if (needs_resting() && !rebuilds()) look_up(bins_[b].resting, list.open[b].resting);
     }
   }
 
-  void store_sums() {
+  // `if_left` is about the scale of a row that is left alone.
+  RowRule row_rule(const Eigen::VectorXd& if_left) const {
+    const Summary& summary = model_.summary;
+    const double unit = unit_energy(summary.energy, summary.nonzeros);
+    RowRule rule{
+        .mode = mode_,
+        .rank = context_.settings.rank,
+        .options = options_,
+        // Grams that may not describe the rows could send them anywhere. A refresh is on its way.
+        .is_trusted = summary.accounts.trusted(),
+        .rebuilds = rebuilds(),
+        .scales = Weights(as_vector(summary.scales[mode_])),
+        .negligible = negligible(normal_.diagonal(), unit),
+        .negligible_sums =
+            negligible(inverse_diagonal(normal_).cwiseProduct(time_norms_.cwiseAbs2()), unit),
+        .least_sums = static_cast<float>(policy_.least_open_energy * unit),
+        .stores_unpulled = walks_active(),
+        .if_left = Weights(if_left),
+        .norms = Weights(normal_.diagonal().cwiseAbs().cwiseSqrt()),
+        .tolerance = static_cast<float>(steps_all_active_ ? 0 : tolerance()),
+        .least_move = static_cast<float>(policy_.least_move * unit),
+        .least_loud = static_cast<float>(policy_.least_loud),
+        .least_read = static_cast<float>(policy_.least_read * unit),
+        .least_led = static_cast<float>(policy_.least_led)};
+    if (mode_ != 1 && !bins_.empty())
+      rule.loudness.emplace(inverse_norms(input_.cache.grams()[mode_]));
+    if (options_.period) rule.judge.emplace(policy_, input_, bins_, *options_.period);
+
+    Small crosstalk = Small::Zero(normal_.rows(), normal_.cols());  // What it adds to y, for P.
     for (size_t b = 0; b < bins_.size(); ++b) {
-      OpenBin& bin = bins_[b];
-      if (options_.is_complete) bin.is_sorted = rebuilds();
-      if (rebuilds()) {
-        bin.resting = Outbox::written(resting_[b], bin.resting.without(mode_), mode_);
-        bin.active = bin.active.without(mode_);
-        bin.crosstalk[mode_].setZero();
+      const OpenBin& bin = bins_[b];
+      const bool is_reread = bin.state == OpenBin::State::kReread;
+      rule.open.push_back({bin.is_summed(), is_reread, Weights(bin.row), Weights(bin.aligned),
+                           Weights(bin.drift()), Weights(bin.scales[mode_]),
+                           Weights(bin.scales[mode_].cwiseInverse()),
+                           in_floats(bin.crosstalk[mode_])});
+      if (bin.is_summed() && !sums_.open[b].all) {
+        crosstalk += bin.crosstalk[mode_] * bin.drift().asDiagonal();
+      } else if (is_reread) {
+        crosstalk -= bin.crosstalk[mode_] * bin.aligned.asDiagonal();
       }
-      bin.active = Outbox::written(active_[b], bin.active, mode_);
     }
+    Small by_previous = input_.cache.shortfall(mode_) + unsummed_;
+    if (options_.aligns) by_previous += crosstalk * damping_;
+
+    // The ridge damps the step, so that rows do not shrink each time.
+    if (context_.settings.nonnegative()) {
+      rule.nonnegative_normal = with_ridge(normal_, kRidge);
+      rule.by_previous = in_floats(by_previous + *rule.nonnegative_normal);
+      if (options_.aligns) rule.by_alignment = in_floats(damping_);
+    } else {
+      const Small inverse = ridge_inverse(normal_, kRidge);
+      rule.by_news = in_floats(inverse);
+      rule.by_previous = in_floats(by_previous * inverse);
+      if (options_.aligns) rule.by_alignment = in_floats(damping_ * inverse);
+    }
+    return rule;
+  }
+
+  void store_sums(OpenBin& bin, Blocks active, Blocks resting) const {
+    if (options_.is_complete) bin.is_sorted = rebuilds();
+    if (rebuilds()) {
+      bin.resting = bin.resting.without(mode_).with(mode_, std::move(resting));
+      bin.active = bin.active.without(mode_);
+      bin.crosstalk[mode_].setZero();
+    }
+    bin.active = bin.active.with(mode_, std::move(active));
   }
 
   const Context context_;
-  const UpdatePolicy& policy_ = *context_.settings.update;
-  const Model& model_;
-  const int mode_;
-  const Small& gram_;
-  const OwnRows& own_;
-  const ModeSums& sums_;
+  const StepInput& input_;
   const StepOptions options_;
   const std::span<OpenBin> bins_;
-  Matrix* const dense_;
-  const Rule rule_;
+  const UpdatePolicy& policy_ = *context_.settings.update;
+  const Model& model_ = input_.model;
+  const int mode_ = input_.mode;
+  const OwnRows& own_ = input_.own;
+  const ModeSums& sums_ = input_.sums;
   const bool steps_all_active_ = can_step_all_active();
-  const Eigen::VectorXd time_norms_;
-  std::optional<Judge> judge_;  // Only a flush has one.
-  Stepped stepped_{{context_.settings.rank, bins_.size()}, rule_.unsummed};
-
-  // Each has an item for each part of the work, and the last two have that for each open bin.
-  std::vector<StepTotals> totals_;
-  std::vector<std::vector<Outbox>> active_;
-  std::vector<std::vector<Outbox>> resting_;
+  const Small normal_ = hadamard(input_.cache.grams(), mode_);
+  const Eigen::VectorXd time_norms_ = input_.cache.grams().back().diagonal().cwiseAbs().cwiseSqrt();
+  Small damping_;
+  Small unsummed_ = Small::Zero(normal_.rows(), normal_.cols());  // The model's side of aligning.
 };
 
 }  // namespace
@@ -352,7 +346,8 @@ StepTotals::StepTotals(Eigen::Index rank, size_t open_bins)
     : move{Small::Zero(rank, rank), Small::Zero(rank, rank), Small::Zero(rank, rank)},
       products(Small::Zero(rank, 2 * (open_bins + 1))),
       counts(Small::Zero(kCounts, 1)),
-      loud(Small::Zero(rank, 3)) {}
+      loud(Small::Zero(rank, 3)),
+      led(Small::Zero(rank, 1)) {}
 
 std::vector<Small*> StepTotals::parts() {
   return {&move.previous_by_previous,
@@ -360,12 +355,13 @@ std::vector<Small*> StepTotals::parts() {
           &move.step_by_step,
           &products,
           &counts,
-          &loud};
+          &loud,
+          &led};
 }
 
 Stepped step_rows(Context context, const StepInput& input, StepOptions options,
-                  std::span<OpenBin> bins, Matrix* dense) {
-  return Stepper(context, input, options, bins, dense).run();
+                  std::span<OpenBin> bins, Shards* dense) {
+  return Stepper(context, input, options, bins).run(dense);
 }
 
 }  // namespace tidecp::cp

@@ -10,10 +10,10 @@
 #include <optional>
 
 #include "cp/update/cache.h"
-#include "cp/update/outbox.h"
 #include "cp/update/own_rows.h"
 #include "cp/update/reader.h"
 #include "cp/update/settled.h"
+#include "factors/layer.h"
 
 namespace tidecp::cp {
 
@@ -44,16 +44,19 @@ struct StepTotals {
   };
   Small counts;
   Small loud;  // Over the loud sources and ports: the column sums of P * P, P * A and A * A.
+  Small led;   // For each component, how many of the read rows it is a fair part of.
 
   StepTotals(Eigen::Index rank, size_t open_bins);
   std::vector<Small*> parts();
 };
 
+using Blocks = std::vector<factors::Block>;
+
 struct Stepped {
   StepTotals totals;
-  Small unsummed;            // Rows with no open sums lack P times this, as they were not aligned.
-  std::vector<Outbox> rows;  // Those that have moved.
-  Verdicts verdicts;         // In a flush, on the layout's own labels.
+  Small unsummed;     // Rows with no open sums lack P times this, as they were not aligned.
+  Blocks rows;        // Those that have moved.
+  Verdicts verdicts;  // In a flush, on the layout's own labels.
 };
 
 // It borrows all of these.
@@ -68,6 +71,6 @@ struct StepInput {
 // It also adds the changes to the sums of the open `bins`, of which the time mode has none, and
 // writes the new rows of the layout's own labels to `dense`, unless that is null.
 Stepped step_rows(Context context, const StepInput& input, StepOptions options,
-                  std::span<OpenBin> bins, tensor::Matrix* dense);
+                  std::span<OpenBin> bins, Shards* dense);
 
 }  // namespace tidecp::cp

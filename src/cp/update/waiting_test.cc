@@ -641,8 +641,8 @@ TEST_P(WaitingTest, FewerChangesWaitWhereMemoryIsShort) {
 }
 
 // The second component fits the gaps, with 0.06 of the allowance. Its loud labels leap as the gaps
-// fill, and that calls for flushes which no row needs.
-TEST(Waiting, DISABLED_AComponentThatFitsNoiseHastensNoFlush) {
+// fill, but it is little of any host's row.
+TEST(Waiting, AComponentThatFitsNoiseHastensNoFlush) {
   EXPECT_LT(2 * parts_between_flushes(grown(3, {.flush_bytes = 2e4})),
             parts_between_flushes(grown(3, {.flush_bytes = 1e9})));
 }

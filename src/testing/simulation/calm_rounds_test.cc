@@ -13,10 +13,10 @@ constexpr Duration kHop = 20ms;
 class CalmRounds : public Scenario {
  protected:
   // Afterwards the cluster holds a steady stream up to the middle of an hour.
-  void load(NodeId nodes, net::Topology topology) {
+  void load(NodeId nodes, net::Topology topology, factors::Kind kind = factors::Kind::kSigned) {
     Plan plan = calm_plan(nodes);
     plan.options.topology = topology;
-    plan.options.settings.factors = factors::Kind::kNonnegative;
+    plan.options.settings.factors = kind;
     plan.network = {.latency = 1us, .bytes_per_second = 1e12};
     plan.drive.latency = plan.drive.sync_latency = 1us;
     plan.compute = 0us;
@@ -85,6 +85,11 @@ class CalmRounds : public Scenario {
 // A larger batch adds two hops for its forecast, and an exchange if tiles are cut for it.
 TEST_F(CalmRounds, TakeFewHopsOn27Nodes) {
   load(27, {});
+  EXPECT_LE(median_hops(), 14);
+}
+
+TEST_F(CalmRounds, TakeAsFewWithNonnegativeFactors) {
+  load(27, {}, factors::Kind::kNonnegative);
   EXPECT_LE(median_hops(), 14);
 }
 
