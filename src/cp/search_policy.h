@@ -30,9 +30,9 @@ struct EffortPolicy {
   double growth_of_a_load = 0.3;
   double large_gain = 0.5;
 
-  MovePolicy scouts{2, 5, 20, 3, 4};
+  MovePolicy scouts{1, 5, 20, 3, 4};
   MovePolicy folds{0, 50, 100, 1, 1};
-  MovePolicy barren_folds{0, 1, 100, 1, 1};
+  MovePolicy repeated_folds{0, 1, 100, 1, 1};
   MovePolicy twins{0, 4, 100, 2, 6};
   MovePolicy rides{0, 2, 200, 1, 2};
   MovePolicy starts{0, 2, 400, 1, 8};
@@ -73,11 +73,11 @@ struct CorePolicy {
   double label_work = 8;  // At rank 32.
   double usual_fineness = 5000;
   double labels_for_fineness = 6;
-  double labels_of_a_search = 30'000;  // At least, in each mode that has them.
+  double labels_of_a_search = 10'000;  // At least, in each mode that has them.
   // The memory that a search takes for each unit of that size, and the size if it has none.
   double bytes = 150;
   double least_work = 20'000;
-  double copies = 6;  // Of the model's rows. So many must fit for a pool, and for momentum.
+  double copies = 6;  // Of the model's rows. So many must fit for momentum.
 
   double work_of_a_label(int rank) const { return label_work * std::max(rank / 32.0, 1.0); }
   double work_of(double cells, double labels, int rank) const {
@@ -85,11 +85,10 @@ struct CorePolicy {
   }
 
   int base_sweeps = 2;  // The model's on a core, so that no lead comes of fitting the core's noise.
-  int pool_rivals = 32;
-  int pool_contests = 3;  // For a pool from nothing.
   double worth_lifting = 0.2;
   double worth_another = 0.3;  // Core, or sweep.
   double growth_of_another = 0.1;
+  double much_finer = 1.4;
   int most_cores = 4;
   int most_follow_ups = 3;
 };

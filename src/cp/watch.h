@@ -80,7 +80,7 @@ struct Watch {
   std::vector<double> shares;  // Of the energy, that each component had at the last look.
   double expired = 0;          // The share of the energy that has expired since the last sweep.
   double futile = 0;           // See search/negative.h.
-  // Set if the last inventory of all bins was barren: the sum of the best finds of probes since.
+  // Set while the last inventory of all bins stands: the sum of the best finds of probes since.
   std::optional<double> unlisted;
   Urgency refresh = Urgency::kNone;
 };

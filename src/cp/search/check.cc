@@ -230,7 +230,7 @@ class Checker {
                       .holes = std::move(found.rivals.holes),
                       .swept = watch_.figures.swept,
                       .pace = watch_.figures.pace};
-    if (found.is_barren) watch_.unlisted = 0;
+    if (found.unlisted) watch_.unlisted = found.unlisted;
 
     Summary measured = summary_;
     if (found.doubt < drift(summary_.accounts)) {

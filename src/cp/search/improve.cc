@@ -29,7 +29,7 @@ Improved left_out(Search& search) {
                    ? std::vector<Holes>()
                    : find_holes(search.residual(), scouts, search.weakest(), als.mean_energy()),
       .futile = std::max(negative_lead(scouts, scouts.finds.size(), weakest), 0.0)};
-  found.is_barren = search.is_barren();
+  found.unlisted = search.unlisted();
   for (double& rival : found.rivals) rival = std::min(rival, weakest);
   // The last scouts avoid the hosts that earlier ones tried.
   double best = 0;
@@ -78,103 +78,73 @@ class Improver {
 
   Improved search_here(Effort effort) {
     Search search(als_, std::move(model_), seed_);
-    run_plan(search, effort, seed_);
+    run_plan(search, effort, seed_, [this] { show_life(); });
     Improved found = left_out(search);
     model_ = std::move(search.best());
     return found;
   }
 
-  // A core ranks patterns only roughly. So when much is at stake another is drawn, and is made
-  // exact for the model's rivals too.
+  // Another core is drawn if the lift has shown this one to mislead, or if the new model calls for
+  // a finer one. A decisive pattern that is still left out gets a second chance too.
   Improved search_cores(Effort effort, double gained) {
     Verdict verdict;
-    std::optional<bool> is_barren;
+    std::optional<double> unlisted;
     for (int round = 0; round < policy_.most_cores; ++round) {
       const CoreSize size = team_.agree(core_size());
       Lift core(als_, size, ++seed_);
-      const bool is_new = team_.agree(is_zero(model_));
-      if (team_.agree((round > 0 || is_new) && core.grain() > 0 && has_room())) weigh_rivals(core);
       // Where a model fits next to nothing, the core's heaviest lone cells outweigh its components.
-      effort.doubts_gains = team_.agree(!is_new && core.grain() > 0 &&
-                                        als_.fit(model_) < search_policy_.very_poor_fit);
-      const Factors base = on_core(core);
+      effort.doubts_gains =
+          !is_zero(model_) && core.grain() > 0 && als_.fit(model_) < search_policy_.very_poor_fit;
+      Factors base = core.shrunk(model_);
       Factors found;
       if (team_.is_root()) verdict = search_core(core, base, effort, found);
+      while (!team_.agree(team_.is_root())) {  // The root's signs of life.
+      }
       verdict = team_.agree(verdict);
-      if (verdict.left_out.is_barren) is_barren = verdict.left_out.is_barren;
+      if (verdict.left_out.unlisted) unlisted = verdict.left_out.unlisted;
       const double gain = verdict.is_worth_lifting ? lift(core, base, found, verdict, gained) : 0;
       if (team_.is_root()) {
         spdlog::debug("a core of {} cells led by {:.2f} allowances, and its lift gained {:.2f}",
                       core.als().layout().cells().pieces(), verdict.lead / allowance(),
                       gain / allowance());
       }
+
       const std::vector<double>& rivals = verdict.left_out.rivals;
       const double sudden = std::min(effort.sudden - allowance(), rivals.empty() ? 0 : rivals[0]);
-      const double at_stake =
-          is_new      ? std::abs(verdict.lead - gain)
-          : round > 0 ? gain
-                      : std::max({gain, effort.doubts_gains ? 0 : verdict.lead, sudden});
+      const double error = effort.doubts_gains ? gain : std::abs(verdict.lead - gain);
+      const double at_stake = std::max(sudden, round == 0 ? error : gain);
       const bool goes_on = at_stake > policy_.worth_another * allowance() ||
-                           (is_new && core_size().mode_labels > size.mode_labels);
+                           core_size().mode_labels > policy_.much_finer * size.mode_labels;
       if (!team_.agree(core.grain() > 0 && goes_on)) break;
       const bool is_confirmed =
           effort.doubts_gains && gain > search_policy_.effort.large_gain * allowance();
       effort = {.growth = is_confirmed ? search_policy_.effort.growth_of_a_load
                                        : policy_.growth_of_another,
-                .is_barren = is_barren.value_or(effort.is_barren)};
+                .has_inventory = unlisted || effort.has_inventory};
     }
     follow_up(gained);
-    verdict.left_out.is_barren = is_barren;
+    verdict.left_out.unlisted = unlisted;
     return verdict.left_out;
   }
 
-  // Whether the memory holds a model of twice the rank, beside a few of its own.
+  // It lets a search end soon once its team is abandoned.
+  void show_life() const { team_.agree(false); }
+
+  // Whether the memory holds a few copies of the rows.
   bool has_room() const {
     size_t rows = 0;
     for (const tensor::Matrix& own : model_.rows.own) rows += own.rows() * own.stride();
     return policy_.copies * rows * sizeof(float) < als_.settings().search_bytes;
   }
 
-  Factors on_core(Lift& core) const {
-    Factors base = core.shrunk(model_);
-    for (int done = 0; team_.is_root() && done < policy_.base_sweeps; ++done)
-      core.als().sweep(base);
-    return base;
-  }
-
-  // Lifts a *pool* of nonnegative patterns, which are the model's and its rivals, for their exact
-  // norms.
-  void weigh_rivals(Lift& core) {
-    const Factors base = on_core(core);
-    Factors pool;
-    if (team_.is_root()) {
-      Als als = core.als();
-      als.solve_for(factors::Kind::kNonnegative);
-      Shards rows = positive_part(base.rows);
-      for (tensor::Matrix& own : rows.own)
-        own = side_by_side(own, tensor::Matrix(own.rows(), policy_.pool_rivals));
-      Factors start = als.factors(std::move(rows));
-      als.sweep(start);
-      Search search(als, std::move(start), ++seed_);
-      for (int held = 0; held < (is_zero(base) ? policy_.pool_contests : 1); ++held)
-        search.try_scouts(Search::Seeds::kUsual);
-      search.try_scouts(Search::Seeds::kFine);
-      pool = std::move(search.best());
-    }
-    const factors::Kind kind = als_.settings().factors;
-    als_.solve_for(factors::Kind::kNonnegative);
-    pool = core.lifted(model_, base, pool);
-    als_.quick_sweep(pool);
-    als_.solve_for(kind);
-    core.shrunk(pool);
-  }
-
-  Verdict search_core(const Lift& core, const Factors& base, Effort effort, Factors& found) {
+  Verdict search_core(const Lift& core, Factors& base, Effort effort, Factors& found) {
     const Als& als = core.als();
+    for (int done = 0; done < policy_.base_sweeps; ++done) als.sweep(base);
     Search search(als, base, seed_, core.weights());
     const double least = std::min(policy_.worth_lifting * search.allowance(),
                                   (kClearLead - 1) * search.weakest() + core.grain());
-    Verdict verdict{.is_preferred = run_plan(search, effort, seed_), .left_out = left_out(search)};
+    Verdict verdict{.is_preferred = run_plan(search, effort, seed_, [this] { show_life(); }),
+                    .left_out = left_out(search)};
     found = std::move(search.best());
     verdict.lead = als.cost(base) - als.cost(found);
     verdict.is_worth_lifting = verdict.is_preferred || verdict.lead > least;

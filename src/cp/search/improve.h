@@ -13,7 +13,7 @@ struct Improved {
   std::vector<double> rivals;  // The energies of the best patterns that are left out, descending.
   std::vector<Holes> holes;    // Theirs.
   double futile = 0;           // See negative.h.
-  std::optional<bool> is_barren;  // Its inventory, if it has taken one.
+  std::optional<double> unlisted;  // Of its inventory, if it has taken one. See inventory.h.
 };
 
 // `model` is zero, or has a good time mode. Afterwards it is swept. Collective.

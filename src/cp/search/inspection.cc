@@ -52,7 +52,7 @@ class Inspection {
     if (may_list && is_worth_an_inventory(scouts.energies())) {
       const Crossings crossings = scout_crossings(standing(), residual_, seed_);
       add_fold(crossings.scouts, kLargestFold, found);
-      is_barren_ = crossings.is_barren;
+      if (!has_fold_) unlisted_ = crossings.unlisted;
     }
     std::ranges::sort(found.energies, std::greater());
     return found;
@@ -61,7 +61,7 @@ class Inspection {
   Look look() {
     Look look{scout(search_scouts(settings_.rank, core_.values()), kSampleCells,
                     /*with_fine_seeds=*/false, /*may_list=*/!watch_.unlisted)};
-    look.is_barren = is_barren_;
+    look.unlisted = unlisted_;
     look.best_find = look.rivals.energies.empty() ? 0 : look.rivals.energies[0];
     Factors model = als_.factors(rows_);
     measure(model, look);
@@ -103,7 +103,7 @@ class Inspection {
   double lead_of_contests(Factors model) const {
     for (int done = 0; done < policy_.core.base_sweeps; ++done) als_.sweep(model);
     const double lead =
-        Search(als_, std::move(model), seed_, core_.weights()).grow(policy_.effort.scouts.least);
+        Search(als_, std::move(model), seed_, core_.weights()).grow(/*most_idle=*/2);
     spdlog::debug("a look's contests led by {:.2f} of the allowance", lead / allowance_);
     return lead;
   }
@@ -140,7 +140,7 @@ class Inspection {
   const PerMode grams_ = unflattened(summary_.grams, summary_.ids.size());
   const double weakest_ = losses(grams_).front();
   const double allowance_ = allowance(summary_);
-  bool is_barren_ = false;
+  std::optional<double> unlisted_;
   bool has_fold_ = false;
 };
 

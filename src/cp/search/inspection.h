@@ -16,8 +16,8 @@ Suspects find_suspects(const Settings& settings, CoreTensor& core, const Model& 
 
 struct Look {
   Suspects rivals;
-  double best_find = 0;    // A rival counts for less if a contest has shown that it gains little.
-  bool is_barren = false;  // It has taken an inventory, in which nothing crosses.
+  double best_find = 0;  // A rival counts for less if a contest has shown that it gains little.
+  std::optional<double> unlisted;  // Of its inventory, if it has taken one that brought no fold.
 
   // <X - M, M>, which is zero for a model whose rows are all least-squares ones. So it has far less
   // noise in a sample than <X, M> has.

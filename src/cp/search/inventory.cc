@@ -89,7 +89,7 @@ class Inventory {
   // Scouts do not see one another, so each finds again what it found before.
   Crossings scout_groups() {
     const std::vector<Seed> seeds = seeds_of_groups();
-    return {send(seeds), !has_groups_};
+    return {send(seeds), has_groups_ ? least_ / 2 : 0};
   }
 
  private:

@@ -22,8 +22,10 @@ double least_useful(const Standing& model);
 double most_gain_by_sharing(const Standing& model, std::span<const double> energies);
 
 struct Crossings {
-  Scouts scouts;   // Of the patterns in the best groups, if any may be worth its components.
-  bool is_barren;  // Whether nothing in the inventory crosses.
+  Scouts scouts;  // Of the patterns in the best groups, if any may be worth its components.
+  // If it brings no fold, it stands until later finds add up to least_useful(), counted from this
+  // energy. So one in which some patterns cross is taken again sooner.
+  double unlisted;
 };
 
 // Takes an inventory. For a team of one.

@@ -1,5 +1,6 @@
 #include "cp/search/plan.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -73,11 +74,11 @@ double try_from(Start start, Search& search, uint64_t seed) {
 
 class Plan {
  public:
-  Plan(Search& search, Effort effort, uint64_t seed)
-      : search_(search), effort_(effort), seed_(mix(seed)) {}
+  Plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause)
+      : search_(search), effort_(effort), seed_(mix(seed)), pause_(pause) {}
 
   bool run() {
-    note("scouts", search_.grow(fit() < kPromisedRatio ? tries(policy_.scouts) : 1));
+    note("scouts", search_.grow(parties()));
     const bool unfolded = is_signed() && !is_crowded(grams()) && search_.unfold();
     if (unfolded) note("unfolding", 0);
     if (fit() < kPromisedRatio) fold();
@@ -128,6 +129,14 @@ class Plan {
     return std::clamp<double>(terms.least + earned + free + luck, granted, terms.if_rugged);
   }
 
+  // How many in a row may gain nothing. The second has fine seeds.
+  int parties() {
+    if (fit() >= kPromisedRatio) return 1;
+    const bool has_light_rivals =
+        fineness_for(grams(), fit(), als_.energy()) > als_.settings().search->core.usual_fineness;
+    return std::max(tries(policy_.scouts), has_light_rivals ? 2 : 1);
+  }
+
   // A start's cost grows with the square of the rank. The few that remain are still more than a
   // refit of five random starts has.
   int affordable_starts() const {
@@ -137,12 +146,14 @@ class Plan {
 
   void note(std::string_view name, double gain) {
     gained_ += gain;
+    pause_();
     spdlog::debug("{} gained {:.2f} of the allowance, for a fit of {:.5f}", name,
                   gain / search_.allowance(), fit());
   }
 
   void fold() {
-    if (tries(effort_.is_barren && !is_upset() ? policy_.barren_folds : policy_.folds) == 0) return;
+    if (tries(effort_.has_inventory && !is_upset() ? policy_.repeated_folds : policy_.folds) == 0)
+      return;
     for (int wins = 0; wins < policy_.most_wins; ++wins) {
       const double gain = search_.try_folds();
       note("an inventory", gain);
@@ -161,8 +172,10 @@ class Plan {
     const double bytes =
         core.bytes * core.work_of(cells.pieces(), cells.label_count(), grams()[0].cols());
     const auto lanes = std::clamp<double>(als_.settings().search_bytes / bytes, 1, starts.size());
-    parallel_for(static_cast<size_t>(lanes), [&](size_t /*lane*/, int /*slot*/) {
+    parallel_for(static_cast<size_t>(lanes), [&](size_t /*lane*/, int slot) {
+      const absl::Cleanup stop_others = [&] { next = starts.size(); };
       for (size_t i = next++; i < starts.size(); i = next++) {
+        if (slot == 0) pause_();
         Search own = search_.fork(seed + i);
         if (try_from(starts[i], own, seed + i) > 0) winners[i] = std::move(own.best());
       }
@@ -219,6 +232,7 @@ class Plan {
   const EffortPolicy& policy_ = als_.settings().search->effort;
   const Effort effort_;
   uint64_t seed_;
+  const absl::FunctionRef<void()> pause_;
   double gained_ = 0;
 };
 
@@ -237,8 +251,8 @@ Effort effort_for(Settings settings, const Summary& summary, double pieces) {
           .small = sweeps >= policy.small_sweeps};
 }
 
-bool run_plan(Search& search, Effort effort, uint64_t seed) {
-  return Plan(search, effort, seed).run();
+bool run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause) {
+  return Plan(search, effort, seed, pause).run();
 }
 
 // ALS creeps where components cancel, and on raw counts.

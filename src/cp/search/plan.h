@@ -11,7 +11,7 @@ struct Effort {
   double growth = 0;     // The share of the tensor's energy that has changed.
   double sudden = 0;     // The energy of the best pattern that checks have found in those changes.
   double unchecked = 0;  // That of the changes which no check has seen. Any find may lie in them.
-  bool is_barren = false;  // The last inventory was, and they have found little since.
+  bool has_inventory = false;  // The last one stands, since they have found little.
   // The *free work*, in sweeps, which may be spent however little has changed. It is a fixed
   // amount, so for a large tensor it is a small part of one sweep.
   double sweeps = 0;
@@ -24,7 +24,8 @@ struct Effort {
 Effort effort_for(Settings settings, const Summary& summary, double pieces);
 
 // Returns whether the best model has changed for another reason than its fit.
-bool run_plan(Search& search, Effort effort, uint64_t seed);
+// Between moves it calls `pause`, on this thread, which may end it by an exception.
+bool run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause);
 
 // Sweeps a model whose last sweep has gained this much, for as long as that pays. Collective.
 void settle(const Als& als, Factors& model, double gained);

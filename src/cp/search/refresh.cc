@@ -137,7 +137,7 @@ void Refresher::weigh_changes() {
   effort_.unchecked = summary_.accounts.now.changed - watch_->figures.checked_through().changed;
   effort_.sudden =
       std::max(debt.best_unsearched(), debt.omits_decisive_pattern() ? effort_.unchecked : 0);
-  effort_.is_barren = debt.unlisted().has_value();
+  effort_.has_inventory = debt.unlisted().has_value();
 }
 
 Swept Refresher::search_all(Context context, const Model& frozen, const tensor::Cells& all,
@@ -158,9 +158,12 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   const bool is_trusted = summary_.accounts.trusted();
   if (!is_trusted || pieces_ < context.settings.search->large_cells) {
     const double gain = als.solve_time(incumbent);
-    if (!is_trusted && !is_inherited(summary_) && pieces_ >= context.settings.search->large_cells)
+    if (!is_trusted && !is_inherited(summary_) && pieces_ >= context.settings.search->large_cells) {
+      effort_.unchecked = std::abs(als.energy() - summary_.energy) + summary_.accounts.now.changed -
+                          summary_.accounts.checked.changed;
       effort_.growth =
           growth_of_distrusted(summary_, als.energy(), als.residual_energy(incumbent) + gain);
+    }
   }
   if (expired && als.energy() > 0)
     effort_.growth = std::min(effort_.growth + std::abs(summary_.energy / als.energy() - 1), 1.0);
@@ -224,7 +227,7 @@ Refreshed Refresher::sweep(bool expired) {
     const double gain = expired && summary.next_id != summary_.next_id ? 0 : found.gain;
     watch.figures.pace = std::max(gain / changed, policy_.pace_kept * watch_->figures.pace);
   }
-  if (found.is_barren) watch.unlisted = *found.is_barren ? std::optional(0.0) : std::nullopt;
+  if (found.unlisted) watch.unlisted = found.unlisted;
   if (team_.is_root()) settle(summary, watch);
   std::tie(summary, watch.figures) = team_.agree(std::pair(summary, watch.figures));
   expect_shape(summary, context_.settings);

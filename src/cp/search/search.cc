@@ -163,8 +163,8 @@ double Search::grow(int most_idle) {
 
 double Search::try_folds() {
   const Standing model{als_.settings(), best_.grams, als_.energy(), als_.mean_energy()};
-  const auto [scouts, is_barren] = scout_crossings(model, residual(), ++seed_);
-  is_barren_ = is_barren;
+  const auto [scouts, unlisted] = scout_crossings(model, residual(), ++seed_);
+  unlisted_ = unlisted;
   const auto folded =
       fold(best_.grams, scouts, allowance(), Widths::up_to(kLargestFold, als_.settings()));
   if (!folded) return 0;

@@ -53,7 +53,7 @@ class Search {
 
   // Groups of patterns that cross, from an inventory. See fold.h.
   double try_folds();
-  std::optional<bool> is_barren() const { return is_barren_; }  // The last one, if any.
+  std::optional<double> unlisted() const { return unlisted_; }  // Of the last one, if any.
 
   // Half of the components, each cut in two at random.
   double try_twins();
@@ -97,7 +97,7 @@ class Search {
   std::vector<Seed> tried_;
   std::vector<double> finds_;
   size_t outdated_finds_ = 0;
-  std::optional<bool> is_barren_;
+  std::optional<double> unlisted_;
 };
 
 }  // namespace tidecp::cp

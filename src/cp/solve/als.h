@@ -50,7 +50,6 @@ class Als {
 
   const Layout& layout() const { return layout_; }
   const Settings& settings() const { return settings_; }
-  void solve_for(factors::Kind kind) { settings_.factors = kind; }  // From now on. Local.
   tensor::Values values() const { return values_; }
   bool has_faint_rows() const { return faint_ > 0; }
   double energy() const { return energy_; }
