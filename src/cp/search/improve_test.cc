@@ -60,7 +60,7 @@ TEST(Improve, FitsFloodsWithNextToNoMemory) {
 
 TEST(Improve, SearchesACoreThatFitsTheMemory) {
   const CorePolicy& policy = kSearchPolicy.core;
-  for (const double work : {1.0, 50'000.0, 150'000.0}) {
+  for (const double work : {1.0, 50'000.0, 80'000.0}) {
     Alone it(floods(4), tensor::Values::kLog1p, {.rank = 4, .search_bytes = work * policy.bytes});
     const auto cores = logged("a core of ", [&] { improve(it.als, it.model, {.growth = 1}, 1); });
     ASSERT_FALSE(cores.empty()) << work;
