@@ -44,7 +44,7 @@ class Discarder(BaseHTTPRequestHandler):
     """Acknowledges each batch at once and keeps only its size, to show what the consumer can do by itself."""
 
     sizes: ClassVar[dict[str, list[int]]] = {}
-    cursors: ClassVar[dict[str, object]] = {}
+    cursors: ClassVar[dict[str, dict[str, Any]]] = {}
 
     def reply(self, **document: object) -> None:
         self.send_response_only(200)
@@ -56,14 +56,16 @@ class Discarder(BaseHTTPRequestHandler):
         producer, query = unquote(self.path.split("/")[3]), dict(parse_qsl(urlsplit(self.path).query))
         sizes = self.sizes.setdefault(producer, [])
         sizes.append(entries)
-        self.cursors[producer] = {"producer": producer, "cursor": query["cursor"], "next_seq": len(sizes)}
+        made = self.cursors.get(producer, {"time": int(query.get("time", 0)), "serial": len(self.cursors) + 1})
+        self.cursors[producer] = made | {"producer": producer, "cursor": query["cursor"], "next_seq": len(sizes)}
         self.reply(entries=entries, version=1)
 
     def do_GET(self) -> None:
         if self.path.startswith("/v1/cursors"):
-            prefix = dict(parse_qsl(urlsplit(self.path).query))["prefix"]
-            cursors = [it for name, it in list(self.cursors.items()) if name.startswith(prefix)]
-            self.reply(cursors=cursors, serial=0, epoch="1")
+            query, known = dict(parse_qsl(urlsplit(self.path).query)), list(self.cursors.values())
+            times, since = range(int(query.get("from", 0)), int(query.get("to", 2**62))), int(query.get("since", 0))
+            cursors = [it for it in known[since:] if it["producer"].startswith(query["prefix"]) and it["time"] in times]
+            self.reply(cursors=cursors, serial=len(known), epoch="1")
         elif self.path.startswith("/v1/producers?"):
             self.reply(producers=[])
         elif self.path.startswith("/v1/producers"):

@@ -127,10 +127,14 @@ const char* doubt_of_early(std::string_view text, uint64_t seconds, Epoch epoch)
                                  : "is too small for epoch seconds, so its date is unknown";
 }
 
-// Nearly all epoch times are ten digits, and perhaps a fraction.
-std::optional<uint64_t> parse_usual_epoch(std::string_view text) {
+// Nearly all epoch times are ten digits, and perhaps a fraction or the digits of a finer unit.
+std::optional<uint64_t> parse_usual_epoch(std::string_view text, Epoch epoch) {
   if (text.size() < 10 || text[0] == '0') return std::nullopt;
-  if (text.size() > 10 && (text[10] != '.' || !parse_few_digits(text.substr(11)))) return {};
+  const bool is_finer =
+      epoch != Epoch::kSeconds && (text.size() == 13 || text.size() == 16 || text.size() == 19);
+  if (text.size() > 10 && (!parse_few_digits(text.substr(11)) ||
+                           !(text[10] == '.' || (is_finer && absl::ascii_isdigit(text[10])))))
+    return {};
   const auto high = parse_few_digits(text.substr(0, 2));
   const auto low = parse_few_digits(text.substr(2, 8));
   if (!high || !low) return std::nullopt;
@@ -216,7 +220,7 @@ TimeReader::TimeReader(std::string_view format, absl::TimeZone zone)
 
 Reading<uint64_t> TimeReader::read(std::string_view text, DecimalMark mark, Epoch epoch) const {
   if (!format_.empty() && format_ != "%s") return read_formatted(text);
-  if (const auto seconds = parse_usual_epoch(text)) return {*seconds};
+  if (const auto seconds = parse_usual_epoch(text, epoch)) return {*seconds};
   if (text.size() > 4 && (text[4] == '-' || text[4] == '/')) {
     const auto seconds = parse_iso_time(text, zone_);
     if (seconds) return {*seconds};

@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
+#include <jemalloc/jemalloc.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -71,6 +72,9 @@ client::Settings discover(client::Cluster& cluster, const Flags& flags, ingest::
   }
 }
 
+// A thousand threads may wait for the cluster, and each would keep a megabyte that it has freed.
+void release_thread_cache() { mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0); }
+
 // Fills in `cluster`, which the destination borrows, and the options that the cluster decides.
 std::unique_ptr<ingest::Destination> connect(Flags& flags, std::optional<client::Cluster>& cluster,
                                              Duration patience, ingest::Report& report) {
@@ -93,7 +97,8 @@ std::unique_ptr<ingest::Destination> connect(Flags& flags, std::optional<client:
                                        .site_map = options.site_map,
                                        .keep = !flags.kafka.topic.empty(),
                                        .patience = patience,
-                                       .acknowledged = [] { was_acknowledged = true; }});
+                                       .acknowledged = [] { was_acknowledged = true; },
+                                       .before_request = release_thread_cache});
 }
 
 ingest::Totals send(Flags& flags, ingest::Watcher& watcher, ingest::Report& report) {

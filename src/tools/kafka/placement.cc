@@ -5,13 +5,24 @@
 #include "tools/kafka/topic.h"
 
 namespace tidecp::kafka {
+namespace {
+
+// All partitions are fetched at once, and few of their messages are wanted.
+Source for_samples(Source source) {
+  source.settings["queued.min.messages"] = "128";
+  source.settings["fetch.message.max.bytes"] = "65536";
+  source.settings.erase("max.partition.fetch.bytes");  // Its other name.
+  return source;
+}
+
+}  // namespace
 
 void Placement::sample_topic(int32_t partitions) {
   const Time fetched = std::chrono::steady_clock::now();
   const std::scoped_lock lock(sampling_);
   if (is_scattered_ || last_sampling_ > fetched) return;
   const Time began = std::chrono::steady_clock::now();
-  if (!client_) client_.emplace(source_);
+  if (!client_) client_.emplace(for_samples(source_));
   if (std::ssize(samples_) < partitions) {
     const std::map<int32_t, Cursor> cursors = stored_cursors(source_, run_);
     for (auto number = static_cast<int32_t>(samples_.size()); number < partitions; ++number) {

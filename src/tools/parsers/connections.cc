@@ -74,7 +74,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
   uint64_t volley = 0;
   if (row.sighting) {
     const Sighting& record = *row.sighting;
-    const Ends ends(record, flow.cell);
+    const Ends& ends = row.ends;
     key = ends.key;
     const bool is_first = span_.is_empty();
     span_.add(record, key);

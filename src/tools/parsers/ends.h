@@ -9,11 +9,12 @@ namespace tidecp::parsers {
 
 // The two ends of a record, the same for both directions.
 struct Ends {
+  Ends() = default;
   Ends(const Sighting& record, std::span<const Key> cell);
 
-  uint64_t key;
-  bool src_is_first;
-  int rise;      // It is positive if the source's port is more like a service's.
+  uint64_t key = 0;
+  bool src_is_first = false;
+  int rise = 0;  // It is positive if the source's port is more like a service's.
   int lean = 0;  // What `rise` would be, where the times go before the ports.
 };
 

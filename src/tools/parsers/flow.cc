@@ -483,6 +483,7 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
                     !record.has_count && !options.all_records);
   if (record.is_report) record.phase = Phase::kInterim;
   if (record.is_report && record.has_count) return {.kind = Kind::kRepeat};
+  row.ends = Ends(record, row.cell);
   return row;
 }
 

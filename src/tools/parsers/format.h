@@ -7,6 +7,7 @@
 #include "flows/schema.h"
 #include "tensor/values.h"
 #include "tools/parsers/columns.h"
+#include "tools/parsers/ends.h"
 #include "tools/parsers/sighting.h"
 #include "tools/parsers/site_map.h"
 
@@ -66,6 +67,7 @@ struct Row {
   double count = 1;
   uint64_t seconds = 0;              // A flow's time before it is binned.
   std::optional<Sighting> sighting;  // If other rows may be of the same connection.
+  Ends ends;                         // Those of the sighting.
   std::string_view text;             // Its part of the line, if it is one of several.
   std::vector<Row> rows;             // Those of a line that has several.
   std::string fault;

@@ -7,7 +7,6 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "tools/parsers/detect.h"
-#include "tools/parsers/ends.h"
 
 namespace tidecp::parsers {
 namespace {
@@ -17,6 +16,7 @@ constexpr size_t kMaxRows = 1 << 14;  // Of one block, which may be all blank li
 
 // Of all logs together, since the rows take more room than their text.
 constexpr size_t kMaxJobs = 16;
+constexpr size_t kMaxSpare = 2;  // Of one log.
 std::atomic<size_t> jobs_of_all = 0;
 
 // The thread that takes the rows needs a core too. Null if there is no other.
@@ -44,7 +44,6 @@ ParsedLines::Parsed::Parsed(std::string_view text, Format& format)
       state(format.state()),
       row(format.parse(text)),
       fingerprint(text),
-      ends(row.sighting ? Ends(*row.sighting, row.cell).key : 0),
       is_usable(format.state() == state && row.kind != Row::Kind::kNothing) {}
 
 // The first thread that comes to it does it, or calls it off.
@@ -114,7 +113,8 @@ void ParsedLines::parse_ahead(std::span<const std::string_view> coming, char end
 }
 
 void ParsedLines::begin(std::string_view block, char ending) {
-  if (in_hand_.format) spare_.push_back(std::exchange(in_hand_, {}));
+  if (in_hand_.format && spare_.size() < kMaxSpare) spare_.push_back(std::move(in_hand_));
+  in_hand_ = {};
   ending_ = ending;
   rest_ = block;
   rows_ = {};

@@ -20,7 +20,6 @@ class ParsedLines {
     uint64_t state;  // That of the clone.
     Row row;
     Fingerprint fingerprint;
-    uint64_t ends;   // The key of its connection, if it has a sighting.
     bool is_usable;  // Otherwise the format itself must read it, as it may change later lines.
   };
 

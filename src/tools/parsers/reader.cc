@@ -71,7 +71,7 @@ void Reader::prefetch() const {
       __builtin_prefetch(reinterpret_cast<const char*>(later) + at);
   }
   const ParsedLines::Parsed* const soon = parsed_.later(kRowsAhead / 2);
-  if (soon != nullptr && soon->row.sighting && past()) past()->prefetch(soon->ends);
+  if (soon != nullptr && soon->row.sighting && past()) past()->prefetch(soon->row.ends.key);
 }
 
 void Reader::expect(std::span<const std::string_view> texts) {

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "flows/number.h"
+#include "flows/scan.h"
 #include "tools/parsers/text.h"
 
 namespace tidecp::parsers {
@@ -113,18 +114,19 @@ uint8_t parse_flags(std::string_view text, FlagsForm form) {
     return absl::SimpleHexAtoi(to_absl(text), &flags) ? flags : 0;
   }
   if (absl::ascii_isdigit(text[0])) return flows::read_port(text, DecimalMark::kPoint).value;
-  constexpr std::string_view kWords[] = {"FIN", "SYN", "RST", "PSH", "ACK", "URG"};
-  bool only_letters = true;
-  for (const char letter : text) {
-    const auto is_initial = [&](std::string_view word) {
-      return word[0] == absl::ascii_toupper(letter);
-    };
-    const size_t bit = std::ranges::find_if(kWords, is_initial) - kWords;
-    flags |= 1 << bit;
-    only_letters &=
-        bit < std::size(kWords) || !absl::ascii_isalpha(letter) || contains("CEW", {&letter, 1});
-  }
-  if (only_letters) return flags & ((1 << std::size(kWords)) - 1);
+  static constexpr std::string_view kWords[] = {"FIN", "SYN", "RST", "PSH", "ACK", "URG"};
+  constexpr uint8_t kOtherLetter = 1 << std::size(kWords);
+  static constexpr auto kBits = [] {
+    std::array<uint8_t, 256> bits{};
+    for (int letter = 'A'; letter <= 'Z'; ++letter) {
+      const size_t bit = std::string_view("FSRPAU").find(static_cast<char>(letter));
+      bits[letter] = bits[letter - 'A' + 'a'] = bit < std::size(kWords) ? 1 << bit : kOtherLetter;
+    }
+    bits['C'] = bits['E'] = bits['W'] = 0;
+    return bits;
+  }();
+  for (const unsigned char letter : text) flags |= kBits[letter];
+  if ((flags & kOtherLetter) == 0) return flags;
   flags = 0;
   const std::string upper = absl::AsciiStrToUpper(to_absl(text));
   for (size_t bit = 0; bit < std::size(kWords); ++bit) flags |= contains(upper, kWords[bit]) << bit;
@@ -132,8 +134,12 @@ uint8_t parse_flags(std::string_view text, FlagsForm form) {
 }
 
 uint32_t microseconds_of(std::string_view time) {
-  const auto mark = std::ranges::find_if(time, [](char c) { return c == '.' || c == ','; });
-  if (mark == time.end() && !std::ranges::all_of(time, absl::ascii_isdigit)) return 0;
+  using flows::Block;
+  const auto mark =
+      time.begin() + flows::find_byte(time, [](Block it) { return (it == '.') | (it == ','); });
+  if (mark == time.end() &&
+      flows::find_byte(time, [](Block it) { return (it < '0') | (it > '9'); }) < time.size())
+    return 0;
   auto digit = mark != time.end() ? mark + 1 : time.begin() + std::min<size_t>(10, time.size());
   uint32_t microseconds = 0;
   for (int place = 0; place < 6; ++place) {

@@ -55,7 +55,7 @@ bool Scanner::read(End end) {
     return true;
   }
   records_.shrink_to_fit();
-  output_ = {};
+  output_ = parsers::Output();
   if (end == End::kPause || input_.was_rewritten()) return pause();
   const Writer writer = input_.writer();
   const bool is_open = writer == Writer::kLikely;
@@ -86,6 +86,14 @@ std::span<Record> Scanner::window() {
   const uint64_t end = std::min<uint64_t>(settled - base_, records_.size());
   if (may_have_half_ && !has_ended_) return {};
   return std::span(records_).first(end).subspan(std::min(end, first_ - base_));
+}
+
+// A thousand files may wait for their last acknowledgement.
+void Scanner::drop(size_t count) {
+  first_ += count;
+  if (!has_ended_ || first_ - base_ < records_.size()) return;
+  base_ = first_;
+  records_ = std::vector<Record>();
 }
 
 bool Scanner::is_overdue() {

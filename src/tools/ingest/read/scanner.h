@@ -35,7 +35,7 @@ class Scanner {
   // The records whose flows are known, and which have not been dropped. They last until the next
   // read().
   std::span<Record> window();
-  void drop(size_t count) { first_ += count; }
+  void drop(size_t count);
   uint64_t position() const { return first_; }  // The number of the records that were dropped.
 
   // Whether the log is over, so that the window will have no more.

@@ -16,10 +16,8 @@ constexpr BytesView kGzipMagic = "\x1f\x8b";
 constexpr BytesView kZstdMagic = "\x28\xb5\x2f\xfd";
 constexpr BytesView kZstdSkipMagic = "\x50\x2a\x4d\x18";  // pzstd begins with such a frame.
 
-// A thousand small files may be open at once, so each gets no more room than it needs.
-size_t room_for(BytesView packed) {
-  return 8 * std::clamp<size_t>(packed.size(), 4 << 10, 32 << 10);
-}
+// Many readers want only a file's first lines, so the steps begin small.
+size_t room_after(uint64_t unpacked) { return std::clamp<uint64_t>(unpacked, 8 << 10, 256 << 10); }
 
 // ISA-L unpacks about three times as fast as zlib. Its own reading of a header forgets its place
 // when the header comes in parts, so that is done here.
@@ -33,7 +31,7 @@ class Gzip final : public Unpacker {
     }
     const size_t old = out.size();
     const size_t given = packed.size();
-    out.resize(old + room_for(packed));
+    out.resize(old + room_after(unpacked_));
     state_->next_in = reinterpret_cast<uint8_t*>(packed.data());
     state_->avail_in = given;
     state_->next_out = reinterpret_cast<uint8_t*>(&out[old]);
@@ -44,6 +42,7 @@ class Gzip final : public Unpacker {
       result = isal_inflate(state_.get());
     }
     out.resize(out.size() - state_->avail_out);
+    unpacked_ += out.size() - old;
     packed.erase(0, given - state_->avail_in);
     if (result < 0) {
       throw Error(Code::kCorrupt, "its gzip data is damaged: {}",
@@ -66,6 +65,7 @@ class Gzip final : public Unpacker {
     isal_gzip_header_init(&header_.emplace());
   }
 
+  uint64_t unpacked_ = 0;
   std::unique_ptr<inflate_state> state_;    // Only inside a member.
   std::optional<isal_gzip_header> header_;  // Until it has been read.
 };
@@ -75,11 +75,12 @@ class Zstd final : public Unpacker {
   bool unpack(Bytes& packed, Bytes& out) override {
     if (packed.empty() && !has_more_) return false;
     const size_t old = out.size();
-    out.resize(old + room_for(packed));
+    out.resize(old + room_after(unpacked_));
     ZSTD_inBuffer input{packed.data(), packed.size(), 0};
     ZSTD_outBuffer output{out.data(), out.size(), old};
     const size_t result = ZSTD_decompressStream(context_.get(), &output, &input);
     out.resize(output.pos);
+    unpacked_ += out.size() - old;
     packed.erase(0, input.pos);
     if (ZSTD_isError(result) != 0) {
       throw Error(Code::kCorrupt, "its zstd data is damaged: {}", ZSTD_getErrorName(result));
@@ -95,6 +96,7 @@ class Zstd final : public Unpacker {
  private:
   std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
   bool is_in_member_ = false;
+  uint64_t unpacked_ = 0;
   bool has_more_ = false;  // The last call had no room for all its text.
 };
 

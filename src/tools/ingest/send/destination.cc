@@ -167,6 +167,7 @@ class ToCluster final : public Destination {
 
   // One attempt may take all the time that it is given, on a connection that has gone dead.
   json::value get(std::string_view target) {
+    if (settings_.before_request) settings_.before_request();
     const Time deadline = std::chrono::steady_clock::now() + settings_.patience;
     for (Duration left = settings_.patience;;) {
       try {

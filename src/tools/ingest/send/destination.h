@@ -91,7 +91,8 @@ struct ClusterSettings {
   bool keep = false;                                 // Whether new cursors outlast their rows.
   Duration patience = 10min;                         // For each request.
   Duration round = 30s;  // A look-up that has had no answer for this long is made again.
-  std::function<void()> acknowledged;  // If set, it is called after each batch, from any thread.
+  std::function<void()> acknowledged;    // If set, it is called after each batch, from any thread.
+  std::function<void()> before_request;  // If set, each thread calls it as it begins to wait.
 };
 
 // Borrows `cluster`.
