@@ -197,7 +197,11 @@ Shards CoreTensor::rows_of(const Model& model) const {
     factors::Rows kept(model.rows.modes(), model.rows.width());
     for (int mode = 0; mode <= time; ++mode) {
       const std::vector<Key> keys = mode < time ? labels_.keys(mode) : rows.keys(mode);
-      kept = kept.with_packed(mode, keys, rows.locate(mode, keys));
+      std::vector<const factors::Word*> packed(keys.size());
+      rows.locate(
+          mode, keys, [](size_t) { return true; },
+          [&](size_t i, const factors::Word* row) { packed[i] = row; });
+      kept = kept.with_packed(mode, keys, packed);
     }
     rows = rows_on_root(team_, kept);
   }
