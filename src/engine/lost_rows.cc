@@ -43,6 +43,10 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
     attempt.env().locked([&]() LOCKED {
       for (size_t i = task; i < owners.size(); i += kFetchesAtOnce) {
         const auto& [owner, ranges] = owners[i];
+        if (const auto held = attempt.site.holder.find(latest.version, latest.attempt, owner)) {
+          fetched[i] = unlocked(attempt.env(), [&, &ranges = ranges] { return held->within(ranges); });
+          continue;
+        }
         try {
           fetched[i] = attempt.site.reader.fetch(location, owner, ranges);
         } catch (const Error& error) {

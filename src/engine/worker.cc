@@ -94,6 +94,7 @@ void Worker::recall_latest() {
   const ledger::Published* latest = site_.ledger.state().latest();
   if (latest == nullptr) return;
   const auto name = ModelLog::Name::of(*latest);
+  if (recalled_ && recalled_->name == name) return;
   std::optional<ModelLog::Entry> entry = site_.model_log.find(name);
   if (!entry) return;
   spdlog::info("found its rows of version {} on the disk", name.version);
