@@ -80,15 +80,22 @@ void Supervisor::supervise_forever() {
   }
 }
 
-// The log counts a silence from the election. Where probes cover all links, they go back further.
+// The log counts a silence from the election. It began before that for a node that has not turned
+// up since, if probes cover all links or a neighbour has missed it.
 void Supervisor::hear_neighbours() {
   std::vector<NodeId> members;
   std::ranges::copy(std::views::keys(state_.roster.members), std::back_inserter(members));
   const bool is_wide = rpc_.topology().is_wide(members.size());
+  fragments::NodeSet missed;
+  for (const Report& report : std::views::values(reports_)) {
+    for (const NodeId node : report.silent.value) {
+      if (state_.roster.find(node) != nullptr) missed.insert(node);
+    }
+  }
   const auto unheard = [&](NodeId node) {
     if (node == roll_.self) return Duration();
     const Duration directly = env_.now() - rpc_.last_heard(node);
-    const bool is_telling = !reports_.contains(node) && (node == predecessor_ || !is_wide);
+    const bool is_telling = !reports_.contains(node) && (!is_wide || missed.contains(node));
     return is_telling ? directly : std::min(directly, ledger_.consensus().silence(node));
   };
   silences_ = find_silences(members, reports_, unheard, forbearance(state_));
