@@ -90,7 +90,7 @@ std::vector<Extract> locate_overlays(std::span<const Saved> checkpoints, const R
 
 using Segments = std::map<SegmentPlace, Bytes>;
 
-// A segment of an overlay has all periods of its tile, so several regions share one reading of it.
+// A segment of the last overlay has all periods of its tile, so several regions share one reading of it.
 // A single region may be a whole share, and reads them as it goes.
 Segments read_overlays(const Attempt& attempt, std::span<const Saved> checkpoints,
                        std::span<const Region> regions) {
@@ -114,23 +114,41 @@ Segments read_overlays(const Attempt& attempt, std::span<const Saved> checkpoint
 Restored restore_cells(const Attempt& attempt, std::span<const Saved> checkpoints,
                        std::span<const Region> regions, const tensor::CellStore& blank,
                        std::span<const tensor::Times> copied) {
-  std::vector<Portion> portions = divide(checkpoints, regions, blank);
   const Time began = attempt.env().now();
+  std::vector<Portion> portions = divide(checkpoints, regions, blank);
+  Restored restored{std::vector(regions.size(), blank)};
+  auto& [stores, took] = restored;
+  // The overlays before the one that ended the last save are each of one period. The open bin lies
+  // mostly in those, and need not wait for the files of others.
+  const auto last = std::ranges::find_if(
+      checkpoints, [](const Saved& saved) { return saved.checkpoint.ends_save(); });
+  const std::span<const Saved> own(checkpoints.begin(), last);
+  const std::span<const Saved> shared(last, checkpoints.end());
+  const auto finish = [&, &stores = stores](size_t region) {
+    for (Portion& portion : portions) {
+      if (portion.of_region == region) stores[region].join(std::exchange(portion.cells, blank));
+    }
+    adopt_cells(locate_overlays(own, regions[region]), reader(attempt), stores[region]);
+  };
+  std::vector<std::atomic<size_t>> left(regions.size());
+  for (const Portion& portion : portions) ++left[portion.of_region];
+  for (size_t region = 0; region < regions.size(); ++region) {
+    if (left[region] == 0) finish(region);
+  }
+
   Segments overlays;
   std::atomic<size_t> next = 0;
   const auto restore_all = [&](size_t task) {
-    if (task == 0) overlays = read_overlays(attempt, checkpoints, regions);
+    if (task == 0) overlays = read_overlays(attempt, shared, regions);
     for (size_t i = next++; i < portions.size(); i = next++) {
       restore(attempt, copied, portions[i]);
+      if (--left[portions[i].of_region] == 0) finish(portions[i].of_region);
       portions[i].done_after = attempt.env().now() - began;
     }
   };
   run_together(attempt.env(), std::min(kTasks, portions.size() + 1), restore_all,
                Priority::kNormal);
-  Restored restored{std::vector(regions.size(), blank)};
-  auto& [stores, took] = restored;
-  for (const Portion& portion : std::exchange(portions, {})) {
-    stores[portion.of_region].join(portion.cells);
+  for (const Portion& portion : portions) {
     Duration& longest = portion.saved.checkpoint.is_sealed() ? took.files : took.bins;
     longest = std::max(longest, portion.done_after);
   }
@@ -141,7 +159,7 @@ Restored restore_cells(const Attempt& attempt, std::span<const Saved> checkpoint
     return bytes;
   };
   for (size_t i = 0; i < regions.size(); ++i) {
-    adopt_cells(locate_overlays(checkpoints, regions[i]), read, stores[i]);
+    adopt_cells(locate_overlays(shared, regions[i]), read, stores[i]);
   }
   took.all = attempt.env().now() - began;
   return restored;
