@@ -236,10 +236,12 @@ def host_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]
 
 
 def with_attacks(cells: Cells, scan: list[Fibre], aimed: list[Fibre]) -> list[Fibre]:
-    """A heavy fibre between a scan's hosts and ports counts if it began as one of its probes."""
+    """A heavy fibre between a scan's hosts and ports counts if it may have begun as one of its probes."""
     own = figures(cells, scan)
     heavy = {it: min(cells[it]) for it in set(aimed).difference(scan) if it[1] in own.dst and it[2] in own.port}
-    return scan + [it for it, first in heavy.items() if first >= own.hours[0] and cells[it][first] <= 8]
+    oldest = min(min(bins) for bins in cells.values()) if heavy else 0
+    fresh = [it for it, first in heavy.items() if first > oldest or cells[it][first] <= 8]
+    return scan + [it for it in fresh if heavy[it] >= own.hours[0]]
 
 
 def is_share(cells: Cells, part: list[Fibre]) -> bool:

@@ -102,7 +102,7 @@ inline std::string_view name_of(Likeness it) { return kLikenessNames.at(static_c
 struct Uncounted {
   Key host;
   Key port;
-  bool began_as_probe = false;  // Its first bin was light, and no older than the scan.
+  bool began_as_probe = false;  // It is no older than the scan, and may have been new then.
 
   friend auto operator<=>(const Uncounted&, const Uncounted&) = default;
 };
@@ -122,6 +122,10 @@ struct ScanMemory {
   std::optional<std::vector<Uncounted>> uncounted;
   std::vector<Key> provisional_ports;         // Those that stay so once others make it firm.
   std::map<uint64_t, uint64_t> added_by_bin;  // The targets that no earlier pass of a routine had.
+
+  // A routine's window has enough targets for a new scan that only one day has, even if that is the
+  // day of its oldest pass. Only the book knows whether they were new then.
+  bool has_strays = false;
 
   bool operator==(const ScanMemory&) const = default;
 };
@@ -184,6 +188,18 @@ struct Finding {
 
   bool operator==(const Finding&) const = default;
 };
+
+// Where a listed finding is in its life. revise/lifecycle.h has the steps.
+enum class Phase : uint8_t {
+  kMatching,  // It meets a rule with all that it counts.
+  kHeld,      // A scan that does so no longer.
+  kOrdinary,  // A held scan that looks like ordinary traffic, and has a low score.
+};
+
+inline Phase phase_of(const Finding& finding) {
+  if (finding.looks_like != Likeness::kNone) return Phase::kOrdinary;
+  return finding.standing.matched_bin ? Phase::kHeld : Phase::kMatching;
+}
 
 inline constexpr uint64_t kNetworkHosts = 256;
 

@@ -19,10 +19,14 @@ struct Proposal {
   uint64_t retained_bins = 0;
   uint64_t bin_seconds = 0;
   uint64_t site_numbers = 0;
+  uint64_t oldest_bin = UINT64_MAX;
 };
 
 // Collective. Another worker's ledger may be behind the root's.
-findings::Terms agree_on_terms(const Attempt& attempt, Team& team, const Proposal& own) {
+findings::Terms agree_on_terms(const Attempt& attempt, Team& team, Proposal own,
+                               const tensor::CellStore& store) {
+  if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
+    own.oldest_bin = by_time.begin()->first.low;
   const Proposal agreed = team.agree(own);
   const flows::Sites sites = locked(attempt.env(), [&]() LOCKED {
     const auto is_abreast = [&]() LOCKED {
@@ -33,6 +37,7 @@ findings::Terms agree_on_terms(const Attempt& attempt, Team& team, const Proposa
     return attempt.state().sites.known;
   });
   return {findings::KnownGood(agreed.known_good, sites), agreed.retained_bins, agreed.bin_seconds,
+          agreed.oldest_bin,
           static_cast<uint64_t>(std::clamp(attempt.budget().survey, kLeastBytes, kMostBytes))};
 }
 
@@ -99,7 +104,7 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
                                                          : std::exchange(suspected_, {}),
                  batches = covered_batches(state), store = share.store, known = past_, stop = stop_,
                  surveyor = deeply_](const Attempt& attempt, Team& team) mutable {
-    const findings::Terms terms = agree_on_terms(attempt, team, proposal);
+    const findings::Terms terms = agree_on_terms(attempt, team, proposal, store);
     if (busy) {
       busy->update(store, unwatched.sum(attempt.settings), terms);
       surveyor->adopt(*std::move(busy));
@@ -150,9 +155,8 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
     findings::Circumstances now{.batches = deep ? deep->batches : 0,
                                 .window_start = window.value_or(Key()),
                                 .retained_seconds = proposal.retained_bins * proposal.bin_seconds};
-    if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
-      now.oldest_bin = by_time.begin()->first;
-    const findings::Terms terms = agree_on_terms(attempt, team, proposal);
+    const findings::Terms terms = agree_on_terms(attempt, team, proposal, store);
+    if (terms.oldest_bin != UINT64_MAX) now.oldest_bin = {0, terms.oldest_bin};
     // The last attempt may have ended before it had looked at its newest cells.
     if (is_first) surveyor->watch(recent_cells(store), store, terms);
     findings::Surveyed surveyed =

@@ -98,8 +98,8 @@ Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
   ScanSurvey::Result counted = count(team, store, turn.hosts, terms);
 
   const std::vector<Key>& too_large = counted.abandoned;
-  tripwire_.ignore(team.agree(too_large));
   const bool has_counted = !turn.hosts.empty();
+  if (has_counted) tripwire_.ignore(team.agree(too_large));
   std::erase_if(turn.hosts, [&](Key it) { return std::ranges::binary_search(too_large, it); });
   last_counted_ = turn.hosts;
   Scope scope{.sources = std::move(turn.hosts)};

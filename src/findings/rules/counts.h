@@ -85,7 +85,13 @@ struct Busiest {
 
 // The fibres of some targets that were too heavy to count.
 struct HeavyFibres {
-  std::vector<std::pair<Endpoint, Beat>> all;  // Each with its first bin.
+  struct Heavy {
+    Endpoint fibre;
+    uint64_t first_bin = 0;
+    bool is_fresh = false;  // It was light in that bin, or an older bin shows that it was absent.
+  };
+
+  std::vector<Heavy> all;
 
   bool is_complete() const { return all.size() <= kPolicy.most_kept_probes; }
   void add(const HeavyFibres& other);

@@ -153,7 +153,7 @@ std::optional<Finding> scan_without(const Finding& scan, const Networks& sources
   for (const Share& it : shares) {
     if (!sources.contains(it.source)) others.push_back(&it);
   }
-  if (scan.standing.matched_bin) {
+  if (phase_of(scan) != Phase::kMatching) {
     std::optional<Finding> rest = scan_if_wide(scan.target, others);
     if (!rest) return rest;
     rest->standing = scan.standing;

@@ -175,6 +175,17 @@ bool is_even(const Timer& timer) {
              (timer.caller.steady_bins - 1) * std::min(kPolicy.bits_of_even_bin, 0.75 * of_exact);
 }
 
+// Whether so many bins lie in stretches that are too short to judge. That settles most fibres.
+bool is_broken(std::span<const Beat> beats, uint64_t bin_seconds, double tolerance, double most) {
+  for (size_t broken = 0; broken <= most;) {
+    const size_t size = first_stretch(beats, bin_seconds, tolerance).size();
+    beats = beats.subspan(size);
+    if (beats.empty()) return false;
+    broken += size < kPolicy.steady_bins ? size : 0;
+  }
+  return true;
+}
+
 // A timer that changes its pace. It has the level of the newest, and each change costs evidence.
 std::optional<Timer> timer_of_stretches(std::span<const Beat> beats, uint64_t bin_seconds,
                                         double tolerance) {
@@ -185,6 +196,7 @@ std::optional<Timer> timer_of_stretches(std::span<const Beat> beats, uint64_t bi
   bool is_proven = false;
   size_t rough = 0;
   const double most_strays = (1 - kPolicy.steady_share) * beats.size();
+  if (is_broken(beats, bin_seconds, tolerance, most_strays)) return std::nullopt;
   for (std::span rest = beats; !rest.empty();) {
     const std::span stretch = first_stretch(rest, bin_seconds, tolerance);
     rest = rest.subspan(stretch.size());

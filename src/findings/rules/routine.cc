@@ -94,6 +94,8 @@ std::optional<uint64_t> repeated_pass(const Fan& fan) {
   return std::nullopt;
 }
 
+bool has_strays(const Fan& fan) { return has_strayed(fan, 0, fan.by_bin.rbegin()->first.low); }
+
 std::optional<uint64_t> earlier_pass(const Finding& before, const Finding& now,
                                      uint64_t retained_seconds) {
   const Key end = before.hours.back();

@@ -12,6 +12,9 @@ namespace tidecp::findings {
 // more, and none over 8 days after the one before.
 std::optional<uint64_t> repeated_pass(const Fan& fan);
 
+// Whether enough of a fan's labels for a new scan were tried on one day only, in any pass.
+bool has_strays(const Fan& fan);
+
 // The last bin of the scan `before`, if `now` is its return after a silence, by when its beginning
 // had left a window of so many seconds.
 std::optional<uint64_t> earlier_pass(const Finding& before, const Finding& now,

@@ -165,13 +165,11 @@ std::vector<Key> pivots_of(const std::map<Key, Fan>& fans) {
 std::vector<Uncounted> uncounted_of(const HeavyFibres& heavy, std::span<const Key> hosts,
                                     std::span<const Key> ports, Key first_seen) {
   std::vector<Uncounted> uncounted;
-  for (const auto& [fibre, first] : heavy.all) {
+  for (const auto& [fibre, first_bin, is_fresh] : heavy.all) {
     if (!std::ranges::binary_search(hosts, fibre.host) ||
         !std::ranges::binary_search(ports, fibre.port))
       continue;
-    uncounted.push_back(
-        {fibre.host, fibre.port,
-         first.bin >= first_seen.low && first.flows <= kPolicy.most_flows_per_cell});
+    uncounted.push_back({fibre.host, fibre.port, is_fresh && first_bin >= first_seen.low});
   }
   std::ranges::sort(uncounted);
   return uncounted;
@@ -195,8 +193,10 @@ Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vec
   std::vector<std::optional<uint64_t>> passes;
   std::ranges::transform(std::views::values(fans), std::back_inserter(passes), repeated_pass);
   // The least is null if any victim or port is new.
-  if (const std::optional<uint64_t> first = std::ranges::min(passes))
+  if (const std::optional<uint64_t> first = std::ranges::min(passes)) {
     mark_as_routine(finding, *first);
+    finding.memory.has_strays = std::ranges::any_of(std::views::values(fans), has_strays);
+  }
   std::ranges::sort(hosts);
   std::ranges::sort(ports);
   if (hosts.size() > 1 && ports.size() > 1 && heavy.is_complete())

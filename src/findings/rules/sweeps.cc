@@ -34,8 +34,7 @@ class Reach {
   explicit Reach(const Packed& scan) : Reach(scan.unpack()) {}
   explicit Reach(const Finding& scan)
       : kind_(scan.kind),
-        is_held_(scan.standing.matched_bin.has_value()),
-        looks_ordinary_(scan.looks_like != Likeness::kNone),
+        phase_(phase_of(scan)),
         hosts_(Networks::of(scan.detail.hosts.ranges(), scan.dst)),
         ports_(Networks::of(scan.detail.ports.ranges(), scan.port)) {
     const Bytes& encoded = scan.detail.targets;
@@ -44,7 +43,8 @@ class Reach {
 
   bool has(const Beacon& beacon, const Caller& caller) const {
     // A beacon must not vanish into a finding that has a low score.
-    if (looks_ordinary_ || (is_held_ && !hosts_.contains(beacon.destination))) return false;
+    if (phase_ == Phase::kOrdinary) return false;
+    if (phase_ == Phase::kHeld && !hosts_.contains(beacon.destination)) return false;
     if (kind_ == Kind::kPortScan) {
       return targets_ ? targets_->has_fibre_to(beacon.destination, caller.flows)
                       : hosts_.contains(beacon.destination);
@@ -56,8 +56,7 @@ class Reach {
 
  private:
   Kind kind_;
-  bool is_held_;
-  bool looks_ordinary_;
+  Phase phase_;
   std::optional<Targets> targets_;
   Networks hosts_;  // Without those, any of these hosts
   Networks ports_;  // stands for all of these ports.

@@ -288,6 +288,18 @@ TEST(Held, ACrewCountsAnAttackOnAHostThatAnotherOfItsSourcesHasTried) {
   });
 }
 
+TEST(Held, AnAttackInTheBinOfItsProbeCountsUnlessThatIsTheOldest) {
+  for (const uint64_t hour : {0, 5}) {
+    Traffic traffic;
+    traffic.add_noise(1, 1000, 6);
+    for (uint32_t i = 0; i < 400; ++i)
+      traffic.add(kAttacker, ipv4(0x0a010000 + i / 2), i % 2 == 0 ? 22 : 445, hour);
+    traffic.add(kAttacker, ipv4(0x0a010007), 22, hour, 900);
+    const std::vector<Finding> found = traffic.survey({.oldest_bin = 0});
+    EXPECT_EQ(found.at(0).flows, hour == 0 ? 399 : 1300);
+  }
+}
+
 TEST(Held, MoreProbesBringNoOrdinaryUseIntoAScan) {
   SoloTeam team;
   Watch watch(team);

@@ -187,13 +187,22 @@ TEST(Routine, AnAttackWithTheWindowsOldestPassStaysNew) {
   }
 }
 
-// A known issue: see journal/only-the-score.md.
-TEST(Routine, DISABLED_NewHostsOfTheWindowsOldestPassAddUp) {
+TEST(Routine, NewHostsOfTheWindowsOldestPassAddUp) {
   Traffic traffic = audit_with_attacks({});
   for (uint32_t i = 0; i < 80; ++i)
     traffic.add(kAttacker, ipv4(0x0a010400 + i), 445, i < 40 ? 51 : 75);
   EXPECT_FALSE(last_listed(traffic, 80, 72).seen_before);
   EXPECT_FALSE(last_listed(traffic, 104, 72).seen_before);
+}
+
+TEST(Routine, AnAuditThatGainsLastingHostsEachDayStaysOne) {
+  Traffic traffic;
+  for (uint32_t day = 0; day < 7; ++day) {
+    for (uint32_t i = 0; i < 1024 + 30 * day; ++i)
+      traffic.add(kAttacker, ipv4(0x0a010000 + i), 445, 3 + 24 * day);
+  }
+  for (const uint64_t hours : {104, 128, 152})
+    EXPECT_TRUE(last_listed(traffic, hours, 72).seen_before) << hours;
 }
 
 TEST(Routine, NewHostsAddUpOverSurveys) {

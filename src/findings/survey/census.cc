@@ -85,6 +85,7 @@ bool Census::leads_to(const Basis& now, const tensor::Cells& changes) const {
          std::ranges::equal(basis_->labels, now.labels, agree) &&
          basis_->terms.known_good == now.terms.known_good &&
          basis_->terms.retained_bins == now.terms.retained_bins &&
+         basis_->terms.oldest_bin == now.terms.oldest_bin &&
          basis_->digest + changes.digest() == now.digest && scans_.own_scans().crowded_out.empty();
 }
 

@@ -137,7 +137,7 @@ class Hold {
     }
     const std::map<Key, Networks> now = labels_by_source(*found);
     if (shares_.empty() || now.empty())
-      return listed.standing.matched_bin || has_fewer_flows(*found, listed);
+      return phase_of(listed) != Phase::kMatching || has_fewer_flows(*found, listed);
     return std::ranges::any_of(shares_, [&](const auto& it) {
       return !now.at(it.first).left_of(it.second.ranges()).empty();
     });
@@ -423,6 +423,17 @@ void Recounts::forget(Team& team, const tensor::Cells* changes) {
   }
 }
 
+void Recounts::fit(size_t room) {
+  std::erase_if(by_subject, [&](const auto& it) {
+    const auto& [listed, found, oldest_bin, result] = it.second;
+    const size_t bytes =
+        sizeof it + listed.bytes() + (found ? found->bytes() : 0) + (result ? result->bytes() : 0);
+    if (bytes > room) return true;
+    room -= bytes;
+    return false;
+  });
+}
+
 void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
                 Scans& scans, Recounts& recounts) {
   auto last = std::exchange(recounts.by_subject, {});
@@ -466,6 +477,7 @@ void hold_scans(Team& team, const SourceCounter& counter, const Book& book, cons
         recounts.by_subject.at(scan.subject()).result = recounted.found.back();
     }
   }
+  recounts.fit(counter.reader().terms.bytes_of_one_use());
   std::erase_if(scans.found, [&](const Packed& it) { return subjects.contains(it.subject()); });
   scans.add(std::move(recounted));
 }

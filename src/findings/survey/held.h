@@ -16,7 +16,7 @@
 namespace tidecp::findings {
 
 // What the last full survey made of the held scans of one source, on the root. A client's may stay
-// for as long as its cells, so it is not read again until something changes.
+// for as long as its cells, so it is not read again until something changes, if there is room.
 struct Recounts {
   struct Recount {
     Packed listed;
@@ -27,6 +27,9 @@ struct Recounts {
 
   // Collective. Forgets those whose sources have changed, or all if any member has no `changes`.
   void forget(Team& team, const tensor::Cells* changes);
+
+  // Forgets those that do not fit in so many bytes.
+  void fit(size_t room);
 
   std::map<Subject, Recount> by_subject;
 };

@@ -54,12 +54,6 @@ void Outline::amend(Key source, Endpoint fibre, bool is_new) {
   port.vote(fibre.host);
 }
 
-void Outline::prune() {
-  absl::erase_if(ports_,
-                 [](const auto& it) { return it.second.networks[0].votes() < kFewestOnPort; });
-  ports_.rehash(0);
-}
-
 std::vector<Key> Outline::leading_hosts() const {
   static_assert(kPolicy.victim_share <= kPolicy.quiet_source_share);
   std::vector<Key> hosts;

@@ -18,10 +18,6 @@ class Outline {
   // Takes note of a fibre that is new, or whose counts have changed.
   void amend(Key source, Endpoint fibre, bool is_new);
 
-  // Leaves out the ports that are too small for any rule. It must have all of the source's fibres,
-  // and can no longer be amended.
-  void prune();
-
   FibresBySite fibres_by_site() const;
   Leads leads() const;
 
@@ -102,7 +98,8 @@ class Outliner {
   // Returns at least the most fibres that any host has in the bundle.
   uint64_t add(const Bundle& bundle, std::span<const Neighbourhood> near, Draft& draft);
 
-  // If the draft has all of its source's fibres, the outline can be pruned at less cost.
+  // If the draft has all of its source's fibres, the outline can be *pruned* of the ports that
+  // are too small for any rule. It can then no longer be amended.
   Outline finish(Draft draft, bool prunes);
 
  private:

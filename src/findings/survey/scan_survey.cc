@@ -98,16 +98,10 @@ void ScanSurvey::add_own(const SourceCounter& counter, std::span<const Part> par
   }
 }
 
-// A worker may have hundreds of whole sources that are too large for a narrow slice. Only the few
-// that are far larger keep all of their ports.
 void ScanSurvey::add_shared(const SourceCounter& counter, const Part& part,
                             FibreReader::SlotVisitor visitor) {
   Shared source{part, counter.nominate(part, visitor)};
-  if (source.nomination.outline.fibres_by_site().empty() && source.nomination.aims.empty() &&
-      !counter.reader().terms.known_good.has_scopes(part.source))
-    return;
-  source.is_pruned = part.share == 1 && part.cells < 4 * counter.reader().terms.piece_cells;
-  if (source.is_pruned) source.nomination.outline.prune();
+  if (source.nomination.outline.fibres_by_site().empty()) return;
   shared_[part.source] = std::move(source);
 }
 
@@ -122,7 +116,7 @@ void ScanSurvey::forget(const Networks& sources) {
 
 bool ScanSurvey::is_large(Key source, const Terms& terms) const {
   const auto known = shared_.find(source);
-  return known != shared_.end() && !known->second.is_pruned &&
+  return known != shared_.end() && !known->second.part.is_pruned(terms) &&
          known->second.part.cells >= terms.least_amended_cells;
 }
 

@@ -54,7 +54,6 @@ class ScanSurvey {
   struct Shared {
     Part part;
     Nomination nomination;
-    bool is_pruned = false;
     std::vector<std::pair<Aim, Width>> widths;  // Those that still hold, ascending.
     size_t amended = 0;                         // Fibres, since the nomination was made.
     Memo counts;

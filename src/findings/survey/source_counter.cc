@@ -62,8 +62,10 @@ class Tallier {
   }
 
   void leave_out(HeavyFibres& heavy, size_t pivots, Endpoint end, const Fibre& fibre) const {
-    if (keep_ == Keep::kAll && pivots > 1 && heavy.is_complete())
-      heavy.all.emplace_back(end, fibre.beats.front());
+    if (keep_ == Keep::kNone || pivots <= 1 || !heavy.is_complete()) return;
+    const auto [bin, flows] = fibre.beats.front();
+    heavy.all.push_back(
+        {end, bin, flows <= kPolicy.most_flows_per_cell || bin > terms_.oldest_bin});
   }
 
   void add_to_victim(Endpoint end, const Fibre& fibre) {
@@ -164,11 +166,13 @@ Nomination SourceCounter::nominate(const Part& part, FibreReader::SlotVisitor vi
     add_addresses(it, busy_, terms_, addresses[slot]);
   });
   Nomination named;
+  Outliner::Draft all;
   for (size_t slot = 0; slot < drafts.size(); ++slot) {
-    if (!outliners[slot]) continue;
-    named.outline.add(outliners[slot]->finish(std::move(drafts[slot]), false));
+    all.outline.add(drafts[slot].outline);
+    std::ranges::copy(std::exchange(drafts[slot], {}).loose, std::back_inserter(all.loose));
     named.addresses.add(addresses[slot]);
   }
+  named.outline = Outliner(reader_, false).finish(std::move(all), part.is_pruned(terms_));
   named.addresses.keep_likeliest(part.source, terms_.bin_seconds);
   std::optional<std::vector<Aim>> aims = nominees.take();
   named.listings = aims ? Nomination::kListed : Nomination::kOverflowing;

@@ -17,6 +17,10 @@ struct Part {
   uint64_t cells = 0;  // About so many.
 
   static Part of(const FibreReader& reader, tensor::Index source);
+
+  // Whether its outline lacks the small ports. A worker may have hundreds of whole sources that are
+  // too large for a narrow slice, and only the few that are far larger are worth amending.
+  bool is_pruned(const Terms& terms) const { return share == 1 && cells < 4 * terms.piece_cells; }
 };
 
 // What some parts of a source show of it. Those of parts add up.
