@@ -9,6 +9,19 @@
 #include "tensor/stretch.h"
 
 namespace tidecp::cp {
+namespace {
+
+// The second mode's sums miss the cache, so they are fetched ahead and come last.
+void add_block(const tensor::Block& block, std::span<tensor::Buffer<float>> by_mode) {
+  for (size_t i = 0; i < block.size; ++i) __builtin_prefetch(&by_mode[1][block.index[1][i]]);
+  for (size_t turn = 0; turn < by_mode.size(); ++turn) {
+    const size_t mode = (turn + 2) % by_mode.size();
+    float* sums = by_mode[mode].data();
+    for (size_t i = 0; i < block.size; ++i) sums[block.index[mode][i]] += block.value[i];
+  }
+}
+
+}  // namespace
 
 tensor::LabelSet bins_from(Key first, const tensor::Cells& cells) {
   const tensor::Labels& bins = cells.labels().back();
@@ -51,7 +64,8 @@ Slices Slices::after(const tensor::Cells& changes, const tensor::Cells& cells) c
   const auto has_these_indexes = [&](const tensor::Cells& some) {
     return some.empty() || std::ranges::equal(some.labels(), labels_, &tensor::Labels::agrees_with);
   };
-  if (!has_these_indexes(changes) || !has_these_indexes(cells) ||
+  if (changes.label_count() > cells.label_count() || !has_these_indexes(changes) ||
+      !has_these_indexes(cells) ||
       nonzeros_ + nonzeros_from(first_bin_, changes) != nonzeros_from(first_bin_, cells))
     return {cells, first_bin_};
   Slices next = *this;
@@ -76,13 +90,11 @@ void Slices::add(const tensor::Cells& cells) {
     for (size_t next = lane; next < stretches.size(); next += lanes.size()) {
       stretches[next].for_each_block([&](const tensor::Run& run, size_t number) {
         run.decode(number, block);
-        std::array<float*, kMaxModes> sums{};
-        for (int mode = 0; mode < time; ++mode) sums[mode] = lanes[lane][mode].data();
-        for (size_t i = 0; i < block.size; ++i) {
-          if (!bins.contains(block.index[time][i])) continue;
-          const float value = scale * block.value[i];
-          for (int mode = 0; mode < time; ++mode) sums[mode][block.index[mode][i]] += value * value;
-        }
+        for (size_t i = 0; i < block.size; ++i)
+          block.value[i] = std::pow(scale * block.value[i], 2.0F);
+        for (size_t i = 0; first_bin_ != Key() && i < block.size; ++i)
+          block.value[i] *= bins.contains(block.index[time][i]) ? 1 : 0;
+        add_block(block, lanes[lane]);
       });
     }
   });

@@ -40,20 +40,53 @@ struct Race {
   }
 };
 
+// Above 0 and below 1, with the precision of a float near 0. Its steps are 32 bits wide, so that
+// loops over it are vectorised.
+float uniform(uint32_t index, uint64_t seed) {
+  uint32_t bits = (index + static_cast<uint32_t>(seed)) * 0x9e3779b1;
+  bits = (bits ^ bits >> 16 ^ static_cast<uint32_t>(seed >> 32)) * 0x7feb352d;
+  bits = (bits ^ bits >> 15) * 0x846ca68b;
+  return (static_cast<int32_t>((bits ^ bits >> 16) >> 1) + 0.5F) * 0x1.fffffp-32F;
+}
+
+// A store has millions of labels, of which few can still be among the first.
 Race run_race(const tensor::Labels& keys, std::span<const float> slices, double unit, size_t count,
               uint64_t seed) {
+  constexpr size_t kAtOnce = 32;
   Race race;
-  for (size_t i = 0; i < slices.size(); ++i) {
-    const double energy = unit * slices[i];
-    if (!(energy > 0)) continue;
-    const double uniform = ((hash(keys[i], seed) >> 11) + 0.5) * 0x1p-53;
-    if (uniform >= race.horizon * energy) continue;
-    race.first.emplace_back(-std::log1p(-uniform) / energy, keys[i]);
-    if (race.first.size() == 2 * count) race.keep(count);
+  for (size_t first = 0; first < slices.size(); first += kAtOnce) {
+    const uint32_t end = std::min(first + kAtOnce, slices.size());
+    const auto reach = static_cast<float>(std::min(race.horizon * unit, 1e38));
+    const auto may_finish = [&](uint32_t i) { return uniform(i, seed) < reach * slices[i]; };
+    int finishing = 0;
+    for (uint32_t i = first; i < end; ++i) finishing += may_finish(i) ? 1 : 0;
+    for (uint32_t i = first; finishing > 0 && i < end; ++i) {
+      if (may_finish(i))
+        race.first.emplace_back(-std::log1p(-uniform(i, seed)) / (unit * slices[i]), keys[i]);
+    }
+    if (race.first.size() >= 2 * count) race.keep(count);
   }
   race.keep(count);
   return race;
 }
+
+// Tells most other keys from some given ones, several times as fast as a hash map does.
+class KeyFilter {
+ public:
+  explicit KeyFilter(const Race& race) {
+    for (const auto& [time, key] : race.first) bits_.insert(place(key));
+  }
+
+  bool may_have(Key key) const { return bits_.contains(place(key)); }
+
+ private:
+  static constexpr int kBits = 18;
+  static uint32_t place(Key key) {
+    return (key.low + key.high) * 0x9e3779b97f4a7c15 >> (64 - kBits);
+  }
+
+  tensor::LabelSet bits_{size_t{1} << kBits};
+};
 
 // Each label once, with its least time.
 Race merged(std::span<const std::vector<Race>> by_member, size_t mode, size_t count) {
@@ -96,7 +129,7 @@ CoreLabels CoreLabels::draw(Team& team, const tensor::Cells& all, const Slices& 
   std::vector<Race> races(modes);
   parallel_for(races.size(), [&](size_t mode, int /*slot*/) {
     races[mode] = run_race(cells.labels(mode), slices.of(mode), unit, own_count,
-                           mix(mix(seed) + team.seat()) + mode);
+                           mix(mix(mix(seed) + team.seat()) + mode));
   });
   const auto by_member = team.gather(races);
   for (size_t mode = 0; mode < races.size(); ++mode)
@@ -113,8 +146,11 @@ CoreLabels CoreLabels::draw(Team& team, const tensor::Cells& all, const Slices& 
     labels.reserve(races[mode].first.size());
     for (const auto& [time, key] : races[mode].first) labels.emplace(key, Label{time});
     const std::span<const float> own = slices.of(mode);
+    const tensor::Labels& keys = cells.labels(mode);
+    const KeyFilter filter(races[mode]);
     for (size_t i = 0; i < own.size(); ++i) {
-      const auto found = own[i] > 0 ? labels.find(cells.labels(mode)[i]) : labels.end();
+      if (!filter.may_have(keys[i]) || !(own[i] > 0)) continue;
+      const auto found = labels.find(keys[i]);
       if (found == labels.end()) continue;
       found->second.energy = unit * own[i];
       candidates[mode].push_back(i);
