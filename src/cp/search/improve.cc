@@ -87,6 +87,7 @@ class Improver {
   // Another core is drawn if the lift has shown this one to mislead, or if the new model calls for
   // a finer one. A decisive pattern that is still left out gets a second chance too.
   Improved search_cores(Effort effort, double gained) {
+    const EffortPolicy& upsetting = search_policy_.effort;
     Verdict verdict;
     std::optional<double> unlisted;
     for (int round = 0; round < policy_.most_cores; ++round) {
@@ -111,15 +112,17 @@ class Improver {
 
       const std::vector<double>& rivals = verdict.left_out.rivals;
       const double sudden = std::min(effort.sudden - allowance(), rivals.empty() ? 0 : rivals[0]);
-      const double error = effort.doubts_gains ? gain : std::abs(verdict.lead - gain);
+      // A gain that was doubted has bought no random starts, unless the growth has.
+      const bool is_confirmed = effort.doubts_gains && effort.growth < upsetting.growth_of_a_load &&
+                                gain > upsetting.large_gain * allowance();
+      const double error = !effort.doubts_gains ? std::abs(verdict.lead - gain)
+                           : is_confirmed       ? gain
+                                                : 0;
       const double at_stake = std::max(sudden, round == 0 ? error : gain);
       const bool goes_on = at_stake > policy_.worth_another * allowance() ||
                            core_size().mode_labels > policy_.much_finer * size.mode_labels;
       if (!team_.agree(core.grain() > 0 && goes_on)) break;
-      const bool is_confirmed =
-          effort.doubts_gains && gain > search_policy_.effort.large_gain * allowance();
-      effort = {.growth = is_confirmed ? search_policy_.effort.growth_of_a_load
-                                       : policy_.growth_of_another,
+      effort = {.growth = is_confirmed ? upsetting.growth_of_a_load : policy_.growth_of_another,
                 .has_inventory = unlisted || effort.has_inventory};
     }
     follow_up(gained);
