@@ -47,6 +47,7 @@ struct EffortPolicy {
   double work_of_starts = 50'000;
   double label_work = 4;
   int starts_in_a_try = 4;
+  double rank_of_all_starts = 32;  // Above it there are fewer.
   int wild_sweeps = 4;
   int long_run = 100;
 

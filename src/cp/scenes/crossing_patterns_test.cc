@@ -176,6 +176,50 @@ TEST(CrossingPatterns, MayRunAlongAnyModesOfALargeTensor) {
   expect_promise_for_a_drawn_crossing(13, 2'300'000);
 }
 
+// The same for one such group in every eight components. Returns the fit over the planted one.
+double fit_of_crossings_side_by_side(uint64_t rank, uint64_t seed) {
+  constexpr uint64_t kHours = 48;
+  constexpr double kService = 8 * kHours;
+  std::mt19937_64 random(seed);
+  tensor::Entries usual(4);
+  for (uint64_t i = 0; i < rank * kService; ++i)
+    usual.append(
+        {key(i / kHours / 4), key(i / kHours / 8 * 4 + i / kHours % 4), key(8080), key(i % kHours)},
+        1);
+
+  tensor::Entries late(4);
+  double planted = 0;
+  for (uint64_t group = 0; group < rank / 8; ++group) {
+    const Key crossing = key(1'000'000 * (group + 1));
+    const uint64_t hour = random() % kHours;
+    const uint64_t spared = random() % 5;
+    for (uint64_t mode = 0; mode < 4; ++mode) {
+      if (mode == spared) continue;
+      const uint64_t length = mode == kTime ? kHours : 100 + random() % 200;
+      const double energy = (0.85 + 0.001 * (random() % 100)) * kService;
+      planted += 0.97 * energy;
+      for (uint64_t i = 0; i < length; ++i) {
+        std::array cell{crossing, crossing, crossing, key(hour)};
+        cell[mode] = key(mode == kTime ? i : crossing.low + 1 + i);
+        late.append(cell, std::sqrt(energy / length));
+      }
+    }
+  }
+  Replay replay({.settings = {.rank = static_cast<int>(rank), .effort = 0},
+                 .values = tensor::Values::kCount,
+                 .seed = seed});
+  replay.ingest(usual);
+  replay.ingest(late);
+  const double all = replay.summary().energy;
+  return replay.exact_fit() / fit(all - planted - 0.75 * rank * kService, all);
+}
+
+// At such a rank a search has few random starts.
+TEST(CrossingPatterns, MayBeManyAtAHighRank) {
+  if (tested_kind() != factors::Kind::kSigned) GTEST_SKIP() << "its components cancel";
+  EXPECT_GE(fit_of_crossings_side_by_side(64, 1), kPromisedRatio);
+}
+
 // One component holds four ninths of three such scans, with no need to cancel.
 TEST(CrossingPatterns, ShareOneComponentIfThatHoldsMoreThanAService) {
   if (tested_kind() == factors::Kind::kSigned) GTEST_SKIP() << "two components hold far more";

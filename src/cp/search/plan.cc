@@ -140,7 +140,7 @@ class Plan {
   // A start's cost grows with the square of the rank. The few that remain are still more than a
   // refit of five random starts has.
   int affordable_starts() const {
-    const double cheapness = 32.0 / als_.settings().rank;
+    const double cheapness = policy_.rank_of_all_starts / als_.settings().rank;
     return std::max(2.0, policy_.starts.if_rugged * cheapness * cheapness);
   }
 
