@@ -13,6 +13,7 @@
 #include "cp/update/own_rows.h"
 #include "cp/update/settled.h"
 #include "cp/update_policy.h"
+#include "tensor/loops.h"
 
 namespace tidecp::cp {
 namespace {
@@ -46,15 +47,29 @@ class Comparison {
         model_(model),
         solver_(context.settings.factors, normal_, unit_) {}
 
-  // `sums` are the MTTKRP of all cells of these labels, which this member owns.
-  void add(std::span<const Key> keys, const Matrix& sums) {
+  // `sums` are the MTTKRP of all cells of a slab of this member's labels `keys`. A row outside the
+  // `core`, if there is one, is left alone if its sums have less than the energy `least`.
+  void add(std::span<const Key> keys, const Matrix& sums, const tensor::Subset* slab,
+           const tensor::Subset* core, double least) {
+    const LabelSet strong = strong_rows(sums, inverse_diagonal(normal_), least * unit_);
+    const Indexes labels =
+        (slab != nullptr ? slab->labels() : LabelSet::all(keys.size())).indexes();
+    Indexes places;
+    for (tensor::Index i = 0; i < labels.size(); ++i) {
+      if (strong.contains(i) || core == nullptr || core->labels().contains(labels[i]))
+        places.push_back(i);
+    }
     const size_t most = kPieceBytes / (sizeof(float) * std::max(sums.stride(), Matrix::kPadding));
     Matrix piece;
-    for (size_t first = 0; first < keys.size(); first += most) {
-      piece.reset(std::min(most, keys.size() - first), sums.cols());
-      for_each_row(piece.rows(),
-                   [&](size_t i) { std::ranges::copy(sums.row(first + i), piece.row(i).begin()); });
-      add_piece(keys.subspan(first, piece.rows()), piece);
+    for (size_t first = 0; first < places.size(); first += most) {
+      const std::span some = tensor::slice(places, first, most);
+      std::vector<Key> named(some.size());
+      piece.reset(some.size(), sums.cols());
+      for_each_row(some.size(), [&](size_t i) {
+        named[i] = keys[labels[some[i]]];
+        std::ranges::copy(sums.row(some[i]), piece.row(i).begin());
+      });
+      add_piece(named, piece);
     }
   }
 
@@ -71,7 +86,7 @@ class Comparison {
   void add_piece(std::span<const Key> keys, Matrix& sums) {
     const auto scales = as_vector(summary_.scales[mode_]);
     Matrix rows;
-    model_.rows.gather(mode_, keys, rows);
+    stored_.gather(mode_, keys, rows);
     scale_columns(rows, scales);
     Matrix best(rows.rows(), rows.cols());
     solver_.solve(sums, best);
@@ -121,6 +136,7 @@ class Comparison {
   const int mode_;
   const double stride_;
   Model& model_;
+  const factors::Rows stored_ = model_.rows;  // Reading the new layers would index each of them.
   Summary& summary_ = model_.summary;
   PerMode grams_ = unflattened(summary_.grams, summary_.ids.size());
   const Small normal_ = hadamard(grams_, mode_);
@@ -163,12 +179,9 @@ Shards shared_rows(Context context, const Layout& layout, const Model& model) {
 Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Model& model,
                double stride = 1) {
   Comparison comparison(context, mode, stride, model);
-  const std::span<const Key> own = layout.keys(mode);
+  const double least = owes_rows(model) ? 0 : context.settings.update->least_open_energy;
   const auto compare = [&](Matrix& sums, const tensor::Subset* slab) {
-    std::vector<Key> some;
-    for (const tensor::Index i : slab != nullptr ? slab->labels().indexes() : Indexes())
-      some.push_back(own[i]);
-    comparison.add(slab != nullptr ? some : own, sums);
+    comparison.add(layout.keys(mode), sums, slab, rows.core[mode].get(), least);
   };
   // The faint rows of mode 1 would take several passes, and seldom become rows that are read.
   if (mode + 2 >= layout.modes() || (mode > 0 && !is_cheap(context, model) && !owes_rows(model))) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <limits>
 #include <map>
 
@@ -21,6 +22,25 @@ using Flags = std::array<uint8_t, kBlockCells>;
 constexpr size_t kPiecesForPart = 32768;
 constexpr size_t kLabelsForMark =
     256;  // With more for each use, marking them costs more than sorting.
+
+constexpr size_t kGroup = sizeof(uint64_t);  // Cells whose flags are tested at once.
+
+// Calls visit(i) for each of the first `size` flags that is not zero. Few are.
+template <class Visit>
+void for_each_set(const Flags& flags, size_t size, Visit visit) {
+  for (size_t first = 0; first < size; first += 64) {
+    uint64_t set = 0;
+    for (size_t i = 0; i < 64; i += kGroup) {
+      constexpr uint64_t kLow = 0x7f7f7f7f7f7f7f7f;
+      constexpr uint64_t kGatherHighBits = 0x0002040810204081;
+      uint64_t bytes = 0;
+      std::memcpy(&bytes, &flags[first + i], kGroup);
+      set |= (((((bytes & kLow) + kLow) | bytes) & ~kLow) * kGatherHighBits >> 56) << i;
+    }
+    if (size - first < 64) set &= ~(~uint64_t{0} << (size - first));
+    for (; set != 0; set &= set - 1) visit(first + std::countr_zero(set));
+  }
+}
 
 // Sifts some of the changes. Cells are drawn at even steps along the sum of their sizes. A size is
 // the mean of the change's square and the mean energy, so a heavy change is never missed, and
@@ -79,14 +99,20 @@ class Part {
   // A source's cells are adjacent. Only those whose labels are all strong count toward a burst.
   void mark_bursts(const Block& block, const Flags& strong, Flags& unsettled) const {
     const auto& sources = block.index[0];
+    Flags reached{};
     uint32_t count = 0;
     for (size_t i = 0; i < block.size; ++i) {
-      count = count * (sources[i] == sources[i - (i > 0)]) + (strong[i] == all_modes_);
+      const uint32_t is_same = -uint32_t{sources[i] == sources[i - (i > 0)]};
+      count = (count & is_same) + (strong[i] == all_modes_);
       const int level = verdicts_[0][i] >> kBurstShift;
-      if (count >> level == 0 || level == kNoBurst) continue;
-      for (size_t k = i + 1; k > 0 && sources[k - 1] == sources[i]; --k) unsettled[k - 1] |= 1;
-      while (i + 1 < block.size && sources[i + 1] == sources[i]) unsettled[++i] |= 1;
+      reached[i] = uint8_t{count >> level != 0} & uint8_t{level != kNoBurst};
     }
+    size_t end = 0;
+    for_each_set(reached, block.size, [&](size_t i) {
+      if (i < end) return;
+      for (size_t k = i; k > 0 && sources[k - 1] == sources[i]; --k) unsettled[k - 1] |= 1;
+      for (end = i; end < block.size && sources[end] == sources[i]; ++end) unsettled[end] |= 1;
+    });
   }
 
   void add(const Block& block) {
@@ -95,20 +121,27 @@ class Part {
     const Flags unsettled = unsettled_modes(block);
     const Flags audible = modes_with(kAudible);
     const Flags unjudged = modes_with(kUnjudged & ~(kRestless | kAudible));
-    double ahead = ahead_;
-    for (size_t i = 0; i < block.size; ++i) {
-      if (unsettled[i] != 0) {
-        // A round may have given a silent label a row since, from which a new host needs its own.
-        keep(block, i, block.value[i], unsettled[i], unjudged[i] != 0 ? all_modes_ : audible[i]);
+    // A round may have given a silent label a row since, from which a new host needs its own.
+    for_each_set(unsettled, block.size, [&](size_t i) {
+      keep(block, i, block.value[i], unsettled[i], unjudged[i] != 0 ? all_modes_ : audible[i]);
+    });
+    std::array<double, kBlockCells> sizes{};
+    for (size_t i = 0; i < block.size; ++i)
+      sizes[i] = (double{block.value[i]} * block.value[i] + mean_) / 2;
+    for_each_set(unsettled, block.size, [&](size_t i) { sizes[i] = 0; });
+    for (size_t first = 0; first < block.size; first += kGroup) {
+      const double total = Eigen::Array<double, kGroup, 1>::Map(&sizes[first]).sum();
+      if (total <= ahead_) {
+        ahead_ -= total;
         continue;
       }
-      const double size = (double{block.value[i]} * block.value[i] + mean_) / 2;
-      ahead -= size;
-      if (ahead >= 0) continue;
-      ahead = step_ + std::fmod(ahead, step_);
-      keep(block, i, std::max(step_ / size, 1.0) * block.value[i], 0, audible[i]);
+      for (size_t i = first; i < first + kGroup; ++i) {
+        ahead_ -= sizes[i];
+        if (ahead_ >= 0) continue;
+        ahead_ = step_ + std::fmod(ahead_, step_);
+        keep(block, i, std::max(step_ / sizes[i], 1.0) * block.value[i], 0, audible[i]);
+      }
     }
-    ahead_ = ahead;
   }
 
   // A cell adds to a mode's sums only if all of its other labels are audible.

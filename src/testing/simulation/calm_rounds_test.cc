@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
+#include <ranges>
+
 #include "testing/simulation/scenario_test.h"
 #include "tools/generator/stream.h"
 
@@ -22,6 +25,7 @@ class CalmRounds : public Scenario {
     plan.compute = 0us;
     trial_.emplace(plan, std::getenv("TIDECP_VERBOSE") != nullptr);
     world().run_until([&] { return state().work.workers->size() == nodes; }, 60s, 10ms);
+    next_ = stream_.batches() * 15 / 16;
     publish(stream_.sample(0, next_, 1));
     world().run_for(2s);
     for (const NodeId node : cluster().members()) world().fabric().delay(node, kHop, Lane::kRound);
@@ -37,6 +41,25 @@ class CalmRounds : public Scenario {
     fmt::print("hops in a row: {}\n", fmt::join(hops, " "));
     std::ranges::sort(hops);
     return hops[hops.size() / 2];
+  }
+
+  // The most messages that any node sends on the rounds' lane in a typical round.
+  int median_messages() {
+    std::map<NodeId, int> sent;
+    world().fabric().set_filter([&](NodeId from, NodeId /*to*/, Lane lane, BytesView /*message*/) {
+      sent[from] += lane == Lane::kRound;
+      return true;
+    });
+    std::vector<int> most(5);
+    for (int& count : most) {
+      sent.clear();
+      publish_next();
+      count = std::ranges::max(sent | std::views::values);
+    }
+    world().fabric().set_filter(nullptr);
+    fmt::print("the most messages of a node: {}\n", fmt::join(most, " "));
+    std::ranges::sort(most);
+    return most[most.size() / 2];
   }
 
   // Returns as soon as such a version is published, while its sum is still on the way down.
@@ -79,7 +102,7 @@ class CalmRounds : public Scenario {
                                    .batch_entries = 80,
                                    .hours = 8,
                                    .scenario = generator::Scenario::kSteady}};
-  uint64_t next_ = stream_.batches() * 15 / 16;
+  uint64_t next_ = 0;
 };
 
 // A larger batch adds two hops for its forecast, and an exchange if tiles are cut for it.
@@ -91,6 +114,16 @@ TEST_F(CalmRounds, TakeFewHopsOn27Nodes) {
 TEST_F(CalmRounds, TakeAsFewWithNonnegativeFactors) {
   load(27, {}, factors::Kind::kNonnegative);
   EXPECT_LE(median_hops(), 14);
+}
+
+// On a grid, a node's messages grow with the root of the number of nodes.
+TEST_F(CalmRounds, TakeNoMoreHopsOnFourTimesTheNodes) {
+  load(16, {});
+  const int hops = median_hops();
+  const int messages = median_messages();
+  load(64, {});
+  EXPECT_LE(median_hops(), hops + 1);
+  EXPECT_LE(median_messages(), 3 * messages);
 }
 
 // As on 1,000 nodes, an exchange has four hops and the tree three levels.
