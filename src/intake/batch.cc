@@ -23,6 +23,14 @@ ledger::CountKinds kinds_of(std::span<const double> counts) {
   return kinds;
 }
 
+// It frees each column before it packs the next.
+tensor::PackedEntries pack(tensor::Entries entries) {
+  tensor::PackedEntries packed;
+  for (std::vector<Key>& column : entries.keys) packed.keys.emplace_back(std::exchange(column, {}));
+  packed.counts.assign(entries.counts.begin(), entries.counts.end());
+  return packed;
+}
+
 // Counts labels by linear counting: each sets one of m bits, and n different ones leave
 // m exp(-n / m) unset.
 class LabelCounter {
@@ -119,7 +127,7 @@ Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
     entries.keep_times({}, {0, *horizon});
     batch.stub.rows.ahead_of_clock = batch.stub.entries - entries.size();
   }
-  const tensor::PackedEntries packed(std::exchange(entries, {}));
+  const tensor::PackedEntries packed = pack(std::move(entries));
   LabelCounter labels(packed.size() * packed.modes(), sample);
   batch.stub.digest = digest.value_or(digest_and_count(packed, labels));
   // With no entries, the times are such as to add nothing to a stripe's.

@@ -10,6 +10,9 @@
 namespace tidecp::tensor {
 namespace {
 
+// A look-up without the finder of the second mode costs as much as so many of its labels do.
+constexpr size_t kLabelsForLookUp = 1000;
+
 LabelSet set_of(std::span<const Index> indexes, size_t labels) {
   LabelSet set(labels);
   for (const Index index : indexes) {
@@ -142,7 +145,6 @@ size_t Binding::bytes() const {
 }
 
 Binding::Inverse Binding::inverse(size_t cells) const {
-  constexpr size_t kLabelsForLookUp = 1000;
   const std::scoped_lock lock(mutex_);
   looked_up_ += cells;
   if (!inverse_.sources) {
@@ -156,8 +158,7 @@ Binding::Inverse Binding::inverse(size_t cells) const {
 
 void Binding::forget_inverse() const {
   const std::scoped_lock lock(mutex_);
-  inverse_ = {};
-  looked_up_ = 0;
+  if (kLabelsForLookUp * std::exchange(looked_up_, 0) <= indexes_[1].size()) inverse_ = {};
 }
 
 std::vector<Key> Binding::times() const {

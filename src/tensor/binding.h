@@ -73,7 +73,7 @@ class Binding {
   };
   Inverse inverse(size_t cells) const;
 
-  // Frees those, since a bin stops getting late rows.
+  // Frees those unless they have paid since the last call, for a bin stops getting late rows.
   void forget_inverse() const;
 
   // The labels that some of the file's cells name, which `find` works out unless the last call was

@@ -98,6 +98,24 @@ void sift_block(Block& block, int modes, const Marks& cells) {
   });
 }
 
+// Most words have few marks or none, so the first of each are listed without a branch.
+void list_marks(std::span<const uint64_t> words, Index* earlier, std::vector<Index>& marked) {
+  constexpr int kAtOnce = 2;
+  size_t count = 0;
+  for (size_t i = 0; i < words.size(); ++i)
+    earlier[i] = std::exchange(count, count + std::popcount(words[i]));
+  marked.resize(count + kAtOnce);
+  Index* const all = marked.data();
+  for (size_t i = 0; i < words.size(); ++i) {
+    Index* next = all + earlier[i];
+    uint64_t bits = words[i];
+    do {
+      for (int k = 0; k < kAtOnce; ++k, bits &= bits - 1) *next++ = i * 64 + std::countr_zero(bits);
+    } while (bits != 0);
+  }
+  marked.resize(count);
+}
+
 void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Index> indexes) {
 #pragma clang loop vectorize(disable)
   for (Index& index : indexes) {
@@ -255,6 +273,7 @@ HWY_EXPORT(trim_block);
 HWY_EXPORT(cells_from);
 HWY_EXPORT(cells_in);
 HWY_EXPORT(sift_block);
+HWY_EXPORT(list_marks);
 HWY_EXPORT(rank_among_marks);
 HWY_EXPORT(renumber_column);
 HWY_EXPORT(add_values);
@@ -294,6 +313,10 @@ void trim_block(Block& block, int modes, int mode, Index first, Index end) {
 
 void sift_block(Block& block, int modes, const Marks& cells) {
   HWY_DYNAMIC_DISPATCH(sift_block)(block, modes, cells);
+}
+
+void list_marks(std::span<const uint64_t> words, Index* earlier, std::vector<Index>& marked) {
+  HWY_DYNAMIC_DISPATCH(list_marks)(words, earlier, marked);
 }
 
 void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Index> indexes) {

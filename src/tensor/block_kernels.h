@@ -42,6 +42,9 @@ Marks renumber_column(Block& block, int mode, const Subset& subset);
 // The same for each mode that has a subset, and any block.
 Marks renumber_block(Block& block, const Subsets& subsets);
 
+// Lists the bits that are set, and sets earlier[i] to how many are before word i.
+void list_marks(std::span<const uint64_t> words, Index* earlier, std::vector<Index>& marked);
+
 // Replaces each index by the number of bits that are set before it. earlier[i] are before word i.
 void rank_among_marks(const uint64_t* words, const Index* earlier, std::span<Index> indexes);
 

@@ -98,7 +98,7 @@ size_t CellStore::bytes() const {
 size_t CellStore::compact(size_t budget_cells) {
   std::vector<Tile*> all(tiles_.size());
   for (size_t i = 0; i < all.size(); ++i) all[i] = &tiles_[i];
-  return tensor::compact(all, labels(), budget_cells);
+  return tensor::compact(all, labels(), budget_cells, saved_);
 }
 
 std::vector<Position> CellStore::cuts(size_t tile, size_t pieces, Load load) const {

@@ -58,6 +58,10 @@ class CellStore {
   // Returns how many it rewrote. Call it after each apply(), with some ten times the entries.
   size_t compact(size_t budget_cells);
 
+  // Has compact() keep later changes apart from those up to `stamp`, except in a slab's base. A
+  // merged run has the newest stamp, so a save would write all of its cells again.
+  void note_saved(Stamp stamp) { saved_ = stamp; }
+
   // Holds exactly these tiles from now on, and forgets the cells outside them. The ranges are
   // ascending and do not overlap. A tile whose range stays the same costs nothing.
   void recut(std::span<const Range> ranges);
@@ -209,6 +213,7 @@ class CellStore {
   std::vector<std::shared_ptr<Dictionary>> dictionaries_;
   std::vector<Tile> tiles_;
   double cache_bytes_ = 0;
+  Stamp saved_ = 0;
 
   // When every label was last known to be live: how many there were, and how many pieces.
   std::optional<std::pair<size_t, size_t>> last_live_;

@@ -63,14 +63,23 @@ std::optional<Merge> due_tier(Tile& tile, size_t slab, size_t first, size_t end,
   return tier;
 }
 
-std::optional<Merge> due_in(Tile& tile, size_t number) {
+// The same, among the runs after the stamp `saved`, or else among the others.
+std::optional<Merge> due_tier(Tile& tile, size_t slab, size_t first, size_t end, Role role,
+                              Stamp saved) {
+  const Slab& from = *tile.slabs[slab];
+  const size_t unsaved = std::clamp(from.runs().size() - from.since(saved).size(), first, end);
+  const std::optional<Merge> later = due_tier(tile, slab, unsaved, end, role);
+  return later ? later : due_tier(tile, slab, first, unsaved, role);
+}
+
+std::optional<Merge> due_in(Tile& tile, size_t number, Stamp saved) {
   const StorePolicy& policy = kStorePolicy;
   const Slab& slab = *tile.slabs[number];
   if (tile.cancels(slab)) return Merge{&tile, number, 0, Role::kOpen, 1};
   const size_t fresh = tile.rounds - slab.busy_at > policy.fresh_rounds ? 0 : slab.fresh().size();
   const size_t end = slab.runs().size() - fresh;
-  std::optional<Merge> tier = due_tier(tile, number, end, end + fresh, Role::kFresh);
-  if (!tier) tier = due_tier(tile, number, slab.base().size(), end, Role::kYoung);
+  std::optional<Merge> tier = due_tier(tile, number, end, end + fresh, Role::kFresh, saved);
+  if (!tier) tier = due_tier(tile, number, slab.base().size(), end, Role::kYoung, saved);
   if (fresh > 0 && !tile.is_busy(slab)) return tier;
   double young = 0;
   for (const RunPointer& run : slab.young().first(slab.young().size() - fresh)) {
@@ -142,12 +151,13 @@ void finish(Merge& merge) {
 
 }  // namespace
 
-size_t compact(std::span<Tile* const> tiles, std::span<const Labels> labels, size_t budget) {
+size_t compact(std::span<Tile* const> tiles, std::span<const Labels> labels, size_t budget,
+               Stamp saved) {
   std::vector<Merge> merges;
   for (Tile* tile : tiles) {
     tile->load_cancelled();
     for (size_t slab = 0; slab < tile->slabs.size(); ++slab) {
-      if (auto merge = due_in(*tile, slab)) merges.push_back(*std::move(merge));
+      if (auto merge = due_in(*tile, slab, saved)) merges.push_back(*std::move(merge));
     }
   }
   // Those of young runs are small, and a large one would use up the budget.

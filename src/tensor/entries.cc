@@ -4,7 +4,7 @@
 
 #include "tensor/hashing.h"
 #include "tensor/loops.h"
-#include "tensor/table.h"
+#include "tensor/packed_entries.h"
 
 namespace tidecp::tensor {
 
@@ -41,29 +41,9 @@ void Entries::keep_times(Key first, Key last) {
 
 std::vector<Entries> Entries::scatter(size_t parts, Atom atom,
                                       absl::FunctionRef<size_t(Position)> part_of) const {
-  std::vector<Entries> dealt(parts, Entries(modes()));
-  // A stretch's columns stay in the processor's cache while each part takes its own from them.
-  const size_t at_once = std::max<size_t>(4096, 64 * parts);
-  Buffer<Position> positions;
-  Buffer<uint32_t> numbers;
-  for (size_t first = 0; first < size(); first += at_once) {
-    positions.resize(std::min(at_once, size() - first));
-    numbers.resize(positions.size());
-    hash_positions(keys, atom, first, positions);
-    for (size_t i = 0; i < numbers.size(); ++i) numbers[i] = std::min(part_of(positions[i]), parts);
-    const Groups groups(numbers, parts + 1);
-    for (size_t part = 0; part < parts; ++part) {
-      const std::span<const uint32_t> places = groups[part];
-      if (places.empty()) continue;
-      Entries& to = dealt[part];
-      if (first == 0) to.reserve(places.size() * size() / positions.size() * 9 / 8);
-      const auto take = [&](const auto& column, auto& out) {
-        out.resize(out.size() + places.size());
-        gather(&column[first], places, &out[out.size() - places.size()]);
-      };
-      for (int mode = 0; mode < modes(); ++mode) take(keys[mode], to.keys[mode]);
-      take(counts, to.counts);
-    }
+  std::vector<Entries> dealt;
+  for (const PackedEntries& part : PackedEntries(*this).scatter(parts, atom, part_of)) {
+    dealt.push_back(part.empty() ? Entries(modes()) : part.unpacked());
   }
   return dealt;
 }

@@ -111,7 +111,11 @@ TEST(PackedEntries, DoAllThatEntriesDo) {
     EXPECT_EQ(packed.times().bounds(), std::pair(least, greatest));
     for (const Atom atom : {Atom::kFibre, Atom::kSegment}) {
       const auto part_of = [](Position at) { return (at >> 32 ^ at) % 4; };
-      const std::vector<Entries> expected = all.scatter(3, atom, part_of);
+      std::vector<Entries> expected(4, Entries(4));
+      for (size_t i = 0; i < all.size(); ++i) {
+        expected[part_of(all.position(i, atom))].append(
+            {all.keys[0][i], all.keys[1][i], all.keys[2][i], all.keys[3][i]}, all.counts[i]);
+      }
       const std::vector<PackedEntries> dealt = packed.scatter(3, atom, part_of);
       for (size_t part = 0; part < 3; ++part) EXPECT_EQ(dealt[part].unpacked(), expected[part]);
     }

@@ -34,23 +34,6 @@ void chain_lows(Key prefix, std::span<const uint32_t> lows, uint64_t* __restrict
     hashes[i] = hash({prefix.high, prefix.low | lows[i]}, hashes[i]);
 }
 
-void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
-                    std::span<Position> positions) {
-  Position* __restrict const out = positions.data();
-  std::ranges::fill(positions, 0);
-  for (size_t mode = 1; mode + 1 < columns.size(); ++mode) {
-    HWY_NAMESPACE::chain_hashes({columns[mode].data() + first, positions.size()}, out);
-  }
-  if (atom == Atom::kSegment) {
-    const Key* const keys = columns.back().data() + first;
-    for (size_t i = 0; i < positions.size(); ++i) out[i] = hash(segment_of(keys[i]), out[i]);
-  }
-  const Key* const sources = columns[0].data() + first;
-  for (size_t i = 0; i < positions.size(); ++i) {
-    out[i] = row_position(0, sources[i]) | (out[i] & ~kSliceMask);
-  }
-}
-
 void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashes,
                 uint64_t* __restrict bits) {
   std::array<const Index*, kMaxModes> column{};
@@ -130,7 +113,6 @@ HWY_EXPORT(add_hashes);
 HWY_EXPORT(chain_hashes);
 HWY_EXPORT(hash_lows);
 HWY_EXPORT(chain_lows);
-HWY_EXPORT(hash_positions);
 HWY_EXPORT(hash_cells);
 HWY_EXPORT(list_unlike);
 HWY_EXPORT(list_covered);
@@ -146,11 +128,6 @@ void add_hashes(std::span<const Key> keys, uint64_t seed, uint64_t* hashes) {
 
 void chain_hashes(std::span<const Key> keys, uint64_t* hashes) {
   HWY_DYNAMIC_DISPATCH(chain_hashes)(keys, hashes);
-}
-
-void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
-                    std::span<Position> positions) {
-  HWY_DYNAMIC_DISPATCH(hash_positions)(columns, atom, first, positions);
 }
 
 void hash_lows(Key prefix, std::span<const uint32_t> lows, uint64_t seed, uint64_t* hashes) {

@@ -21,10 +21,6 @@ void chain_hashes(std::span<const Key> keys, uint64_t* hashes);
 void hash_lows(Key prefix, std::span<const uint32_t> lows, uint64_t seed, uint64_t* hashes);
 void chain_lows(Key prefix, std::span<const uint32_t> lows, uint64_t* hashes);
 
-// Sets positions[i] to the cell_position() of the keys at `first` + i in these columns.
-void hash_positions(std::span<const std::vector<Key>> columns, Atom atom, size_t first,
-                    std::span<Position> positions);
-
 // For the cell whose index in each mode is columns[mode][i], sets what a Bloom filter needs: a
 // hash that chooses a word, and the bits of the cell in that word.
 void hash_cells(std::span<const Index* const> columns, std::span<uint32_t> hashes, uint64_t* bits);

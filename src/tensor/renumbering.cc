@@ -118,24 +118,9 @@ void Renumbering::list(std::span<const RunPointer> runs, int mode) {
   named_.erase(std::unique(named_.begin(), named_.end()), named_.end());
 }
 
-// Most words have few marks or none, so the first four are listed without a branch.
 void Renumbering::list_marks() {
-  constexpr int kAtOnce = 4;
   earlier_.resize(marks_.size());
-  size_t count = 0;
-  for (size_t word = 0; word < marks_.size(); ++word)
-    earlier_[word] = std::exchange(count, count + std::popcount(marks_[word]));
-  if (count == 0) return;
-  named_.resize(count + kAtOnce);
-  for (size_t word = 0; word < marks_.size(); ++word) {
-    Index* next = &named_[earlier_[word]];
-    uint64_t bits = marks_[word];
-    do {
-      for (int i = 0; i < kAtOnce; ++i, bits &= bits - 1)
-        *next++ = word * 64 + std::countr_zero(bits);
-    } while (bits != 0);
-  }
-  named_.resize(count);
+  if (!marks_.empty()) tensor::list_marks(marks_, earlier_.data(), named_);
 }
 
 void Renumbering::apply(std::span<Index> indexes) const {

@@ -73,6 +73,20 @@ TEST(Slab, ABinThatWasSavedBeforeItsSealingNeedsNoSecondSave) {
   expect_same(stream.store, stream.counts);
 }
 
+TEST(Slab, MergesKeepUnsavedChangesApartAndTheRunsFew) {
+  constexpr size_t kEntries = 100;
+  Stream stream;
+  stream.round(60'000, [] { return 0; });
+  for (int save = 0; save < 30; ++save) {
+    const Stamp saved_at = stream.stamp;
+    stream.store.note_saved(saved_at);
+    for (int round = 0; round < 5; ++round) stream.round(kEntries, [] { return 0; });
+    EXPECT_LE(stream.store.changed(0, bin(0), saved_at), 5 * kEntries);
+    EXPECT_LT(stream.store.cells().runs().size(), 25);
+  }
+  expect_same(stream.store, stream.counts);
+}
+
 TEST(Slab, AnOverlayStaysSmallAndCompleteThroughSplitsMovesAndJoins) {
   Stream stream;
   CellStore& store = stream.store;

@@ -118,6 +118,7 @@ bool Saves::before_round(const Step& step) {
     start_swap();
   }
   if (!command_.start) return false;
+  worker_.share.store.note_saved(worker_.share.through);
   worker_.start(job_, [share = worker_.share, version = step.version - 1, scope = *command_.start](
                           const Attempt& attempt, Team& team) mutable {
     return save(attempt, team, std::move(share), version, scope);
