@@ -28,8 +28,10 @@ struct CheckpointPolicy {
   // A period is not sealed until the later bins have this share of its cells.
   double least_later_share = 1.0 / 64;
 
-  // Under a slow feed, a save that may have something to seal comes this soon.
+  // Under a slow feed, a save that may have something to seal or to free comes this soon. One that
+  // frees the second figure's share of the window comes at once.
   Duration longest_wait_to_seal = 5min;
+  double least_freed_share = 1.0 / 25;
 
   // A cell takes this much in an overlay. A further checkpoint costs as much as the second figure's
   // share of SaveRequest::least_bytes.

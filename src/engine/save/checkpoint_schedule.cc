@@ -106,6 +106,17 @@ bool is_sealing_owed(const Attempt& attempt, const SaveOccasion& occasion) {
          std::ranges::any_of(attempt.state().catalog.checkpoints, could_be_sealed);
 }
 
+// Only a save frees the disk of what has expired. One short bin is not worth a save of the open
+// one.
+bool is_expiry_owed(const ledger::State& state, const SaveOccasion& occasion) {
+  const std::optional<Key> start = state.latest()->figures.window_start;
+  if (start <= state.catalog.saved_window_start) return false;
+  const uint64_t expired = start->low - state.catalog.saved_window_start.value_or(Key()).low;
+  return expired >= kPolicy.least_freed_share * state.window_seconds() || occasion.is_quiet ||
+         occasion.since_save >= kPolicy.longest_wait_to_seal ||
+         ledger::refuses_all(state.refusal());
+}
+
 }  // namespace
 
 BinStage bin_stage(const tensor::CellStore& store, Key open, double least_cells) {
@@ -181,7 +192,7 @@ bool checkpoint_is_due(const Attempt& attempt, const SaveOccasion& occasion) {
   const ledger::Catalog& catalog = state.catalog;
   if (state.catalog.needs_repair || is_sealing_owed(attempt, occasion)) return true;
   if (!state.is_degraded() && is_wasteful(catalog)) return true;
-  if (state.latest()->figures.window_start > catalog.saved_window_start) return true;
+  if (is_expiry_owed(state, occasion)) return true;
   const auto has_lost_files = [&](const auto& saved) { return is_lost(state, saved.checkpoint); };
   if (occasion.idle && (saved_model(catalog).checkpoint.version < state.latest_version() ||
                         std::ranges::any_of(catalog.checkpoints, has_lost_files))) {
