@@ -44,5 +44,5 @@ The second run also saved 47 times, against 19. Its backlog kept ending for a mo
 
 ## Left
 
-- A large cluster still saves its open bin whole for every 192 MiB of log a worker, which is some ten times an hour at the full feed. Lasting overlays of the open bin would about halve those bytes, on paper, and slow a recovery.
+- A large cluster still saves its open bin whole for every 192 MiB of log a worker, which is some ten times an hour at the full feed. [A chain](chained-saves.md) has since replaced that.
 - A worker's own file could be its fragment, which would take 2.8 down to 1.8.
