@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/timeline.h"
 #include "cluster/ledger/releases.h"
 #include "engine/balance/forecast.h"
 #include "engine/earlier_start.h"
@@ -184,8 +185,10 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
     auto snapshot = std::make_shared<const Rebuilt>(std::move(rebuilt));
     env.locked([&] { progress_.rebuilt.swap(snapshot); });
   };
-  Share share =
-      unlocked(env, [&] { return recover(attempt, team, latest, std::move(remains), keep); });
+  Share share = unlocked(env, [&] {
+    const timeline::Phase phase("recover", attempt.number, 0);
+    return recover(attempt, team, latest, std::move(remains), keep);
+  });
   if (latest && cp::is_inherited(share.model.summary)) serve_again(*latest, share);
   progress_.recovering = false;
   attempt.wake();

@@ -120,7 +120,7 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
 void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
   box_->awaited_step = step;
   Time now = env_.now();
-  office_.note_work(std::min(now - resumed_at_, kLongestWork));
+  if (counts_work_) office_.note_work(std::min(now - resumed_at_, kLongestWork));
   for (Time next_ping = now + ping_gap(); !ended() && !ready();) {
     if (now >= next_ping) {
       ping_awaited();

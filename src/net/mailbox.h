@@ -34,6 +34,7 @@ class Mailbox {
   bool ended() const { return box_->ended.has_value(); }
   std::optional<NodeId> suspect() const { return suspect_; }
   void note_idle() { resumed_at_ = env_.now(); }
+  void count_no_work() { counts_work_ = false; }
   Duration waited() const { return waited_; }
 
  private:
@@ -65,6 +66,7 @@ class Mailbox {
   std::optional<NodeId> suspect_;
   Duration waited_{};
   Time resumed_at_ = env_.now();
+  bool counts_work_ = true;
 };
 
 }  // namespace tidecp::net

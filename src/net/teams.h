@@ -58,6 +58,7 @@ class PeerTeam final : public Team {
 
   // Keeps the time since the last call out of Teams::worked().
   void note_idle();
+  void count_no_work();  // The same for all of its time.
 
  private:
   std::unique_ptr<Mailbox> mailbox_;

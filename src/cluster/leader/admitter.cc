@@ -42,7 +42,7 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
     offers_.push_back({std::move(request.offer), entries, env_.now()});
     pace_.note_offer(env_.now());
     // While it rests, one more offer can only make it rest longer.
-    if (!resting_ || offered_entries_ >= version_entries()) wake_->notify();
+    if (!resting_ || is_invited() || offered_entries_ >= version_entries()) wake_->notify();
   });
   rpc.on<ledger::PleasePublish>([this](NodeId, ledger::PleasePublish request) {
     if (!ledger_.state().accepts(request.publication)) return;
@@ -166,13 +166,19 @@ std::optional<ledger::TurnAway> Admitter::next_turn_away() {
   return ledger::TurnAway{held_.attempt, held_.version, *room};
 }
 
+bool Admitter::is_invited() const {
+  const ledger::State& state = ledger_.state();
+  return more_.attempt == state.work.attempt && more_.after == state.catalog.last() &&
+         more_.after > state.published_through();
+}
+
 // An admission makes the version under way stale, so it normally waits for that to be published.
 bool Admitter::may_admit(bool publishing) const {
   const ledger::State& state = ledger_.state();
   if (state.work.attempt == 0) return false;
-  if (!publishing && more_.attempt == state.work.attempt && more_.after == state.catalog.last() &&
-      more_.after > state.published_through()) {
-    return offered_entries_ >= ledger::PleaseAdmitMore::kLeastShare * version_entries() ||
+  if (!publishing && is_invited()) {
+    return offered_entries_ >= more_.least_entries.value.value_or(
+                                   ledger::PleaseAdmitMore::kLeastShare * version_entries()) ||
            to_seconds(env_.now() - pace_.offered_at()) >=
                more_.pause_seconds.value.value_or(HUGE_VAL);
   }

@@ -32,6 +32,7 @@ class Admitter {
   std::vector<ledger::Offer> take_offers(uint64_t most_entries);
   std::optional<uint64_t> room_beside_refresh() const;
   std::optional<ledger::TurnAway> next_turn_away();
+  bool is_invited() const;  // To admit more before the next version.
   bool may_admit(bool publishing) const;
   uint64_t version_entries() const { return round_entries_ * ledger_.state().work.workers->size(); }
   Duration freshness() const {

@@ -231,8 +231,10 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   // Only work shows whether a barred node has recovered, so its return is watched closely.
   const Time returned_at = barred_until(node);
   const bool relapsed = returned_at != Time() && returned_at < now && now < returned_at + kMemory;
+  // Shedding loses no work, so it comes first.
+  if ((relapsed || length >= kStallSilences * silence / 2) && !reports.at(node).recovering)
+    stall_->laggard = node;
   if (!is_overdue && !relapsed) return;
-  if (!reports.at(node).recovering) stall_->laggard = node;
   // The others would do again all that they have done since the last version.
   const Lead whole = find_lead(stall_->at_start, reports, workers, tiles);
   if (whole.node != node || whole.most - whole.usual <= whole.usual + rebuilding_time_(node))

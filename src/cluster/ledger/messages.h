@@ -24,13 +24,14 @@ struct PleasePublish {
 struct PleaseAdmitMore {
   static constexpr net::MessageKind kKind = 63;
   static constexpr Lane kLane = Lane::kControl;
-  // Of a full admission. The leader waits for this much, since less would seem to end a backlog.
+  // Of a full admission: what a root of release 0.7.0 means by `least_entries`.
   static constexpr double kLeastShare = 0.125;
 
   AttemptNumber attempt = 0;
   StripeNumber after = 0;  // Only while this is the last stripe admitted.
-  // Less is admitted once no offer has come for this long, or it would wait for the refresh.
+  // The leader waits until no offer has come for this long, or until it has so many entries.
   wire::Added<std::optional<double>> pause_seconds;
+  wire::Added<std::optional<uint64_t>> least_entries;
 };
 
 // From a root whose next version waits for a long refresh, and again when that has ended. It is

@@ -247,6 +247,12 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
 }
 
 Flushed flush(Context context, const Model& frozen, const Cells* all) {
+  Flushed flushed = flush_rows(context, frozen, all);
+  if (flushed.calls_for_hosts) flushed.after = check_hosts(context, flushed.after, *all);
+  return flushed;
+}
+
+Flushed flush_rows(Context context, const Model& frozen, const Cells* all) {
   const UpdatePolicy& policy = *context.settings.update;
   if (!frozen.waiting) return {frozen, frozen, context.placement};
   const Waiting& waiting = *frozen.waiting;
@@ -273,17 +279,17 @@ Flushed flush(Context context, const Model& frozen, const Cells* all) {
   if (owes_rows(after) && all != nullptr && !is_doubtful(after.summary))
     after = solve_hosts(context, after, *all);
   // A flush that a pause has brought on must cost no more than its few changes do.
+  bool calls_for_hosts = false;
   if (after.upkeep.unchecked >= policy.largest_batch * period || has_leapt(frozen)) {
     after.upkeep.unchecked = 0;
-    if (all != nullptr && may_check_hosts(context, after))
-      after = check_hosts(context, after, *all);
+    calls_for_hosts = all != nullptr && may_check_hosts(context, after);
   }
   return {frozen, std::move(after), context.placement,
-          affordable_patience(context, frozen, changes)};
+          affordable_patience(context, frozen, changes), calls_for_hosts};
 }
 
 std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
-  auto& [before, after, placement, most_patience] = flushed;
+  auto& [before, after, placement, most_patience, calls_for_hosts] = flushed;
   if (!live.waiting || !before.waiting || live.waiting->base != before.waiting->base) {
     return std::nullopt;
   }

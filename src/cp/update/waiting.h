@@ -32,10 +32,14 @@ struct Flushed {
   Model after;
   partition::Placement placement;   // Of their rows.
   double most_patience = HUGE_VAL;  // With which the next flush fits in memory.
+  bool calls_for_hosts = false;     // `after` is due for check_hosts(), which may take far longer.
 };
 
 // Solves the rows for all changes since the last flush. `all` is as for absorb().
 Flushed flush(Context context, const Model& frozen, const tensor::Cells* all = nullptr);
+
+// The same, but it leaves the check of the hosts (hosts.h) to the caller.
+Flushed flush_rows(Context context, const Model& frozen, const tensor::Cells* all);
 
 // Adds a flush to the model that rounds have made of the frozen one meanwhile. What they have left
 // waiting still waits. Absent if a full refresh or distrust() has made the flush obsolete.

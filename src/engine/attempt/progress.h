@@ -32,7 +32,7 @@ struct Progress {
   size_t stored_labels = 0;
   size_t dead_labels = 0;  // Stored ones that the first refresh after an upgrade will shed.
 
-  double stream_pace = 0;           // See StreamPace.
+  std::optional<Duration> credit;   // See Pace.
   std::optional<Time> surveyed_at;  // The end of the last full survey, or else its first attempt.
 
   bool recovering = false;

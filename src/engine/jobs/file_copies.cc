@@ -22,17 +22,14 @@ void FileCopies::describe(const Plan& /*plan*/, Activity& jobs) {
   jobs.copying = job_ || restoring_;
 }
 
-// The first version comes first, unless it needs a refresh, and so all the cells. A probe gets its
-// chance to open the gate once the rounds have caught up.
+// The first version comes first, unless it needs a refresh, and so all the cells.
 void FileCopies::plan(Plan& plan) {
   if (!plan.share.lacks_files) return;
-  const cp::Model& model = plan.share.model;
   const bool has_published = plan.state().latest()->attempt == plan.attempt.number;
-  const bool awaits_probe =
-      model.watch && plan.lacks_stripes() && !plan.refreshes.yields_to_backlog(model.summary);
   if ((job_ && job_->done()) || (restoring_ && restoring_->done())) {
     command_ = Action::kFinish;
-  } else if (!plan.jobs.copying && (has_published || (plan.is_stalled() && !awaits_probe))) {
+  } else if (!plan.jobs.copying &&
+             (has_published || plan.jobs.awaits_refresh || plan.rules.is_load())) {
     command_ = Action::kStart;
   }
 }

@@ -9,10 +9,13 @@ namespace tidecp::engine {
 
 struct FlushCommand {
   bool start = false;
-  bool finish = false;  // Wait for the job, even if it has only just started.
+  Action hosts = Action::kNone;
+  bool finish = false;  // Wait for the flush, even if it has only just started.
 };
 
-// Solves the rows for the changes that wait (cp/update/waiting.h).
+// Solves the rows for the changes that wait (cp/update/waiting.h). A second job may then solve the
+// hosts from all cells. That takes far longer, so it gets a bounded share of the time, and the
+// flush is joined without it as soon as the rounds would have to wait.
 class Flushes : public CommandedJob<FlushCommand> {
  public:
   explicit Flushes(WorkerState& worker) : worker_(worker) {}
@@ -23,12 +26,22 @@ class Flushes : public CommandedJob<FlushCommand> {
   bool before_round(const Step& step) override;
 
  private:
+  void plan_end(const Plan& plan, bool is_overdue) LOCKED;
   void start();
+  void start_hosts();
+  void finish_hosts();
   bool finish();
 
   WorkerState& worker_;
   FlushSchedule schedule_{worker_.env().now()};
   std::optional<Job<cp::Flushed>> job_;
+  tensor::Cells frozen_cells_;  // Of that job.
+  std::optional<Job<std::optional<cp::Model>>> hosts_;
+  Cancellation cancellation_;
+  bool are_hosts_of_job_ = false;        // Or else that flush was joined without them.
+  std::optional<cp::Model> with_hosts_;  // What takes the place of its model.
+  Time next_hosts_;
+  bool has_cancelled_ = false;  // On the root.
 };
 
 }  // namespace tidecp::engine

@@ -1,8 +1,11 @@
 #include "engine/jobs/refreshes.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/parallel.h"
 #include "base/spare_time.h"
 #include "cp/gate.h"
+#include "engine/jobs/checks.h"
 #include "engine/model/dead_labels.h"
 
 namespace tidecp::engine {
@@ -27,90 +30,92 @@ cp::Refreshed refresh_after(Expiry& expiry, cp::Context context, Share& frozen,
 void Refreshes::describe(const Plan& /*plan*/, Activity& jobs) {
   jobs.refreshing = job_.has_value();
   jobs.expiring = expiry_ != nullptr;
-  jobs.sweeping = job_ && *sweeping_;
   jobs.refresh_done = job_ && job_->done();
-  jobs.refresh_has_model = job_ && job_->result() && job_->result()->model;
+  jobs.refresh_time = schedule_.refresh_time();
+  jobs.refreshes = worker_.progress.refreshes;
 }
 
 void Refreshes::plan(Plan& plan) {
-  const cp::Summary& summary = plan.share.model.summary;
   const Activity& jobs = plan.jobs;
-  RefreshSchedule& schedule = plan.refreshes;
-  command_.reading = std::exchange(*reading_, {});
-  command_.replay = jobs.refresh_has_model && !plan.is_stalled() && schedule.take_replay();
-  command_.finish = jobs.refresh_done && !command_.replay;
-  if (command_.finish) plan.rules.finish_refresh();
-  plan.has_new_model = command_.finish && jobs.refresh_has_model;
-  if (plan.rules.lacks_files()) return;
-  if (command_.finish)
-    schedule.note_finish(job_->result() && job_->result()->is_swept, plan.is_stalled());
-  if (!job_ || command_.finish) schedule.note_none_running();
-  plan.refresh_is_due = schedule.is_due(summary);
-  plan.refresh_is_full =
-      plan.refresh_is_due && !cp::is_inherited(summary) &&
-      (cp::sweep_due(summary) || !summary.accounts.trusted() || schedule.is_owed(summary));
+  schedule_.observe(plan.pace.is_backlogged());
+  // A load would outgrow it too, and cannot go on beside it.
+  const bool is_stale = may_be_stale_ && jobs.awaits_refresh && schedule_.is_stale();
+  if (job_ && !expiry_ && (is_stale || plan.pace.puts_off_model())) {
+    cancellation_.cancel();
+  }
+  if (jobs.refresh_done) {
+    const cp::Refreshed* refreshed =
+        job_->result() && *job_->result() ? &**job_->result() : nullptr;
+    command_.replay = refreshed != nullptr && !jobs.awaits_refresh && schedule_.take_replay();
+    // The new model needs a check of its own, so a version that is on its way goes first.
+    const bool may_wait = refreshed != nullptr && !jobs.awaits_refresh && !plan.lacks_stripes() &&
+                          plan.state().backlog.pending_entries > 0;
+    command_.finish = !command_.replay && !may_wait;
+    may_be_stale_ = false;
+    if (command_.finish) plan.rules.finish_refresh();
+    if (command_.finish && refreshed != nullptr) {
+      plan.missed_by_new_model = schedule_.missed();
+      schedule_.note_finish(refreshed->is_swept);
+    }
+  }
+  plan.refresh_is_due = !plan.rules.lacks_files() && is_due(plan);
+}
+
+bool Refreshes::is_due(const Plan& plan) const {
+  const cp::Model& model = plan.share.model;
+  if (plan.rules.is_load()) return false;
+  if (cp::is_inherited(model.summary)) return schedule_.is_owed(model.summary);
+  if (plan.jobs.awaits_refresh) return true;
+  if (plan.pace.is_load()) return false;
+  if (schedule_.is_owed(model.summary)) return true;
+  if (!cp::can_check(model))
+    return plan.jobs.gate_nears_closing || schedule_.is_outgrown(model.summary);
+  const cp::Urgency urgency = model.watch->refresh;
+  const bool is_useful = urgency == cp::Urgency::kUseful || schedule_.is_outgrown(model.summary);
+  return urgency == cp::Urgency::kPressing || (is_useful && schedule_.has_rested());
 }
 
 void Refreshes::plan_with_round(Plan& plan) {
-  const cp::Summary& summary = plan.share.model.summary;
-  if (plan.rules.may_refresh(plan.lacks_stripes())) {
-    const bool in_full = plan.refreshes.is_owed(summary);
-    command_.start = plan.refreshes.take_start(summary);
-    command_.in_full = command_.start && in_full;
+  if (plan.refresh_is_due && plan.rules.may_refresh(plan.lacks_stripes())) {
+    command_.start = worker_.env().random();
+    plan.rules.start_refresh();
+    may_be_stale_ = !plan.jobs.awaits_refresh;
   }
-  if (command_.start) plan.rules.start_refresh();
-  plan.refreshes.note_entries(plan.round_entries());
+  if (plan.rules.is_refresh_starting()) schedule_.note_start();  // Perhaps for the window.
+  schedule_.note_entries(plan.round_entries());
 }
 
-bool Refreshes::before_round(const Step& step) {
-  if (command_.reading) cp::correct(worker_.share.model.summary, *command_.reading);
-  if (command_.replay) replay(mix(step.through));
-  if (command_.finish) finish();
-  if (command_.start) start(*command_.start, command_.in_full);
-  return command_.reading || command_.finish;
+bool Refreshes::before_round(const Step& /*step*/) {
+  if (command_.replay) replay();
+  const bool changed = command_.finish && finish();
+  if (command_.start) start(*command_.start);
+  return changed;
 }
 
 void Refreshes::note_changes(const tensor::Cells& changes) {
-  Share& share = worker_.share;
   if (job_) missed_.push(changes);
-  // With no watch the next refresh is a full one, and has no use for them.
-  if (share.model.watch) share.unchecked.push(changes);
 }
 
 void Refreshes::expire(Key first_kept, uint64_t seed) {
   expiry_ = std::make_shared<Expiry>(first_kept);
-  start(seed, /*in_full=*/true);
+  start(seed);
 }
 
-void Refreshes::start(uint64_t seed, bool in_full) {
+void Refreshes::start(uint64_t seed) {
   if (cp::is_inherited(worker_.share.model.summary)) shed_dead_labels(worker_.share.store);
   frozen_through_ = worker_.share.through;
   started_at_ = worker_.env().now();
-  sweeping_ = std::make_shared<bool>(in_full);
-  auto refresh = [frozen = worker_.share, expiry = expiry_, reading = reading_,
-                  sweeping = sweeping_, seed, in_full](const Attempt& attempt, Team& team) mutable {
+  auto refresh = [frozen = worker_.share, expiry = expiry_, seed](const Attempt& attempt,
+                                                                  Team& team) mutable {
     const cp::Context context = attempt.context(team, *frozen.placement);
-    const auto report = [&](cp::Reading measured) {
-      attempt.env().locked([&]() LOCKED {
-        *reading = measured;
-        attempt.wake();
-      });
-    };
-    const auto before_sweep = [&] {
-      attempt.env().locked([&]() LOCKED {
-        *sweeping = true;
-        attempt.wake();
-      });
-    };
     const cp::Refreshed refreshed =
-        expiry    ? refresh_after(*expiry, context, frozen, attempt.settings, seed)
-        : in_full ? cp::full_refresh(context, frozen.model, frozen.store.cells(), seed)
-                  : cp::refresh(context, frozen.model, frozen.store.cells(),
-                                frozen.unchecked.sum(attempt.settings), seed, report, before_sweep);
-    if (refreshed.model) send_ahead(attempt, team, refreshed.model->rows);
+        expiry ? refresh_after(*expiry, context, frozen, attempt.settings, seed)
+               : cp::full_refresh(context, frozen.model, frozen.store.cells(), seed);
+    send_ahead(attempt, team, refreshed.model.value().rows);
     return refreshed;
   };
-  worker_.start(job_, std::move(refresh));
+  worker_.start(job_, cancellation_.allow(std::move(refresh)), Priority::kBackground,
+                Work::kMostlyOnRoot);
 }
 
 // Large rounds need the processors, unless the gate has stopped them. But a refresh that gives way
@@ -124,46 +129,55 @@ void Refreshes::set_priority(uint64_t round_entries, bool survey_is_late) const 
                    worker_.gate_closed() || survey_is_late);
 }
 
-// It audits the new model too, or all that it missed would close the gate once it takes over.
-void Refreshes::replay(uint64_t seed) {
+// It checks the new model too, or all that it missed would close the gate once it takes over.
+void Refreshes::replay() {
   frozen_through_ = worker_.share.through;
-  auto replay = [refreshed = take(), live = worker_.share, expiry = expiry_, seed,
+  auto replay = [refreshed = take().value(), live = worker_.share, expiry = expiry_,
                  missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) mutable {
-    const cp::Context context = attempt.context(team, *live.placement);
     tensor::Cells changes = missed.sum(attempt.settings);
     if (expiry) {
       changes = expiry->kept(changes);
       expiry->apply(live);
     }
-    cp::Refreshed replayed = refreshed;
-    replayed.model = cp::catch_up(context, refreshed, live.model, changes);
-    replayed.model =
-        cp::audit(context, *replayed.model, live.store.cells(), changes, cp::Depth::kLook, seed);
-    replayed.watch = replayed.model->watch;
-    send_ahead(attempt, team, replayed.model->rows);
-    return replayed;
+    cp::Model model =
+        cp::catch_up(attempt.context(team, *live.placement), refreshed, live.model, changes);
+    if (cp::can_check(model))
+      model = cp::with_check(model, check_share(attempt, team, live, model, changes));
+    send_ahead(attempt, team, model.rows);
+    refreshed.watch = model.watch;
+    refreshed.model = std::move(model);
+    return std::optional(refreshed);
   };
-  worker_.start(job_, std::move(replay));
+  worker_.start(job_, std::move(replay), Priority::kBackground, Work::kMostlyOnRoot);
 }
 
-void Refreshes::finish() {
-  const cp::Refreshed refreshed = take();
-  tensor::Cells missed = std::exchange(missed_, {}).sum(worker_.attempt.settings);
+// Returns false if it was cancelled.
+bool Refreshes::finish() {
+  const std::optional<cp::Refreshed> refreshed = take();
+  const ChangeList changes = std::exchange(missed_, {});
+  if (!refreshed) return false;
+  Share& share = worker_.share;
+  tensor::Cells missed = changes.sum(worker_.attempt.settings);
   if (const auto expiry = std::exchange(expiry_, {})) {
-    expiry->apply(worker_.share);
+    expiry->apply(share);
     missed = expiry->kept(missed);
   }
-  worker_.share.model = cp::catch_up(worker_.context(), refreshed, worker_.share.model, missed);
-  worker_.share.unchecked = {};
-  if (worker_.share.model.watch) worker_.share.unchecked.push(std::move(missed));
-  worker_.share.checked_through = frozen_through_;
+  share.model = cp::catch_up(worker_.context(), *refreshed, share.model, missed);
+  share.unchecked = {};
+  if (share.model.watch) share.unchecked.push(std::move(missed));
+  share.checked_through = frozen_through_;
   worker_.env().locked([&]() LOCKED { ++worker_.progress.refreshes; });
+  return true;
 }
 
-cp::Refreshed Refreshes::take() {
-  std::pair<cp::Refreshed, Duration> ended = worker_.finish(job_);
-  worker_.env().locked([&]() LOCKED { worker_.progress.refresh_time += ended.second; });
-  return std::move(ended.first);
+std::optional<cp::Refreshed> Refreshes::take() {
+  auto [refreshed, took] = worker_.finish(job_);
+  if (worker_.team.is_root()) {
+    spdlog::debug("a refresh or its replay {} after {:.3f} s",
+                  refreshed ? "ended" : "was cancelled", to_seconds(took));
+  }
+  worker_.env().locked([this, took = took]() LOCKED { worker_.progress.refresh_time += took; });
+  return std::move(refreshed);
 }
 
 }  // namespace tidecp::engine

@@ -2,17 +2,16 @@
 
 #include "cp/search/refresh.h"
 #include "engine/jobs/worker_state.h"
+#include "engine/model/refresh_schedule.h"
 #include "engine/scheduler/job_kind.h"
 #include "engine/window/retention.h"
 
 namespace tidecp::engine {
 
 struct RefreshCommand {
-  std::optional<cp::Reading> reading;  // Correct the fit by what the refresh has measured.
-  bool replay = false;                 // Bring its model up to date, still in the background.
+  bool replay = false;  // Bring its model up to date, still in the background.
   bool finish = false;
   std::optional<uint64_t> start;  // With this seed.
-  bool in_full = false;
 };
 
 // The refresh that runs beside the rounds, from its start until its model is taken over.
@@ -39,21 +38,21 @@ class Refreshes : public CommandedJob<RefreshCommand> {
   void set_priority(uint64_t round_entries, bool survey_is_late) const;
 
  private:
-  void start(uint64_t seed, bool in_full);
-  void replay(uint64_t seed);
-  void finish();
-  cp::Refreshed take();
+  bool is_due(const Plan& plan) const LOCKED;
+  void start(uint64_t seed);
+  void replay();
+  bool finish();
+  std::optional<cp::Refreshed> take();
 
   WorkerState& worker_;
-  std::optional<Job<cp::Refreshed>> job_;
+  RefreshSchedule schedule_ GUARDED{worker_.attempt};
+  bool may_be_stale_ = false;  // On the root: no version waited for the job when it began.
+  std::optional<Job<std::optional<cp::Refreshed>>> job_;
+  Cancellation cancellation_;
   Time started_at_;
   ChangeList missed_;                        // Since the job was started.
   ledger::StripeNumber frozen_through_ = 0;  // The last stripe that the job has.
-  std::shared_ptr<bool> sweeping_;           // Whether the job has become a full refresh.
   std::shared_ptr<Expiry> expiry_;           // Set if the job leaves out expired cells.
-  // What the job has measured, until a step takes it.
-  std::shared_ptr<std::optional<cp::Reading>> reading_ =
-      std::make_shared<std::optional<cp::Reading>>();
 };
 
 }  // namespace tidecp::engine

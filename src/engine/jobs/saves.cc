@@ -39,17 +39,19 @@ void Saves::collect() {
 }
 
 void Saves::describe(const Plan& plan, Activity& jobs) {
-  follow_load(plan);
+  jobs.outgrew_window = follow_load(plan);
   const auto is_sealed = [](const ledger::Saved& saved) { return saved.checkpoint.is_sealed(); };
   has_seen_files_ = has_seen_files_ ||
                     std::ranges::any_of(worker_.attempt.state().catalog.checkpoints, is_sealed);
   jobs.saving = job_ || awaits_swap() || swap_;
+  jobs.log_is_too_long = is_log_too_long(plan);
 }
 
-// The root's own time bins stand for those of all workers.
-void Saves::follow_load(const Plan& plan) {
+// Returns whether a backlog has outgrown the window. The root's own time bins stand for those of
+// all workers.
+bool Saves::follow_load(const Plan& plan) {
   const uint64_t retained = plan.state().retention.bins;
-  const bool is_backlogged = plan.refreshes.is_backlogged();
+  const bool is_backlogged = plan.pace.is_backlogged();
   std::map<Key, int64_t> bins;
   if (saves_as_in_load() && is_backlogged) load_ends_at_ = plan.now() + kLongestLull;
   if (retained > 0 && (is_backlogged || saves_as_in_load())) {
@@ -57,8 +59,8 @@ void Saves::follow_load(const Plan& plan) {
     bins = unlocked(worker_.env(), [&] { return plan.share.store.nonzeros_by_time(); });
     plan.attempt.insist_on_current();
   }
-  plan.refreshes.note_outgrew_window(is_backlogged && bins.size() > retained);
   load_growth_ = foreseen_growth(bins, retained);
+  return is_backlogged && bins.size() > retained;
 }
 
 void Saves::plan(Plan& plan) {
@@ -68,7 +70,7 @@ void Saves::plan(Plan& plan) {
   if (swap_ && swap_->done()) command_.swap = Action::kFinish;
   command_.start = take_start(plan);
   if (command_.start) plan.rules.start_save();
-  if (plan.rules.is_saving() && is_log_too_long(plan)) plan.rules.note_long_log();
+  if (plan.rules.is_saving() && plan.jobs.log_is_too_long) plan.rules.note_long_log();
 }
 
 std::optional<SaveScope> Saves::take_start(const Plan& plan) {
@@ -93,7 +95,7 @@ std::optional<SaveScope> Saves::take_start(const Plan& plan) {
 }
 
 void Saves::plan_with_round(Plan& plan) {
-  if (plan.has_new_model) idle_saves_.call_for();
+  if (plan.missed_by_new_model) idle_saves_.call_for();
   idle_saves_.note_entries(plan.now(), plan.round_entries());
 }
 

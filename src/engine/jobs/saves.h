@@ -35,7 +35,7 @@ class Saves : public CommandedJob<SaveCommand> {
     bool has_news = false;  // On any worker.
   };
 
-  void follow_load(const Plan& plan) LOCKED;
+  bool follow_load(const Plan& plan) LOCKED;
   std::optional<SaveScope> take_start(const Plan& plan) LOCKED;
   bool saves_as_in_load() const { return worker_.env().now() < load_ends_at_; }
   bool is_log_too_long(const Plan& plan) const LOCKED;

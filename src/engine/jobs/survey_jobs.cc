@@ -35,7 +35,7 @@ SurveyStart SurveyJobs::take_start(const Plan& plan) {
        .nonzeros = figures.nonzeros,
        .workers = plan.attempt.workers->size(),
        .quiet = state.backlog.pending_entries == 0 ? now - plan.last_round_at : 0s,
-       .loading = state.latest() == nullptr || plan.refreshes.is_loading() || plan.rules.is_load(),
+       .loading = state.latest() == nullptr || plan.pace.is_load(),
        .stamp = hash(figures.window_start.value_or(Key()), latest.batches + known_good) ^
                 hash({figures.next_component_id, figures.fit_is_exact})});
 }

@@ -39,8 +39,9 @@ bool WindowMoves::plan_alone(const Plan& plan) {
 void WindowMoves::plan(Plan& plan) {
   Precedence& rules = plan.rules;
   if (rules.may_check_window(plan.refresh_is_due) ||
-      (plan.refresh_is_full && rules.may_expire_in_full_refresh(plan.lacks_stripes()))) {
-    command_.check = schedule_.take_check(rules.is_closed());
+      (plan.refresh_is_due && !cp::is_inherited(plan.share.model.summary) &&
+       rules.may_expire_in_full_refresh(plan.lacks_stripes()))) {
+    command_.check = schedule_.take_check(plan.jobs.awaits_refresh);
   }
   if (command_.check) rules.start_refresh();  // The check may start one.
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/optional_work.h"
 #include "cp/gate.h"
 #include "engine/attempt/job.h"
 #include "engine/attempt/progress.h"
@@ -20,8 +21,11 @@ struct WorkerState {
 
   template <class Result>
   void start(std::optional<Job<Result>>& job, typename Job<Result>::Body body,
-             Priority priority = Priority::kBackground) {
-    env().locked([&]() LOCKED { job.emplace(attempt, ++jobs_started, std::move(body), priority); });
+             Priority priority = Priority::kBackground, Work work = Work::kEven,
+             std::source_location where = std::source_location::current()) {
+    env().locked([&]() LOCKED {
+      job.emplace(attempt, ++jobs_started, std::move(body), priority, work, where);
+    });
   }
 
   // Waits for the job, and returns its result and how long it ran.
@@ -33,6 +37,26 @@ struct WorkerState {
       return std::pair(std::move(result), std::exchange(job, {})->took());
     });
   }
+};
+
+// Lets the root end a kind's job early.
+class Cancellation {
+ public:
+  // The body of a new job, which gives no result if it is cancelled.
+  template <class Body>
+  auto allow(Body body) {
+    is_set_ = std::make_shared<std::atomic<bool>>();
+    return [body = std::move(body), is_set = is_set_](const Attempt& attempt, Team& team) mutable {
+      std::optional<std::invoke_result_t<Body&, const Attempt&, Team&>> result;
+      run_unless(*is_set, team, [&](Team& members) { result = body(attempt, members); });
+      return result;
+    };
+  }
+
+  void cancel() { *is_set_ = true; }
+
+ private:
+  std::shared_ptr<std::atomic<bool>> is_set_;
 };
 
 // For a job that has changed most rows. Their backup gets them now, so that the version which takes

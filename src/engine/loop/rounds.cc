@@ -44,14 +44,12 @@ Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, 
 void Rounds::run() {
   share_.has_old_summary = false;  // The recovery has taken another worker's.
   note_share();
-  const std::vector<double> paces =
-      team_.gather(locked(env_, [&]() LOCKED { return progress_.stream_pace; }));
-  if (team_.is_root())
-    env_.locked([&]() LOCKED { scheduler_.recall_stream_pace(std::ranges::max(paces)); });
   for (bool first = true;; first = false) {
-    take(
-        team_.agree(team_.is_root() ? locked(env_, [&]() LOCKED { return await_step(); }) : Step()),
-        first);
+    phase_.emplace("await", attempt_.number, team_.calls());
+    const Step step =
+        team_.agree(team_.is_root() ? locked(env_, [&]() LOCKED { return await_step(); }) : Step());
+    phase_->go_on_to(step.through > share_.through ? "before" : "other step");
+    take(step, first);
   }
 }
 
@@ -84,6 +82,7 @@ void Rounds::take(const Step& step, bool is_first) {
   Tally tally;
   changed |= ask_kinds(&JobKind::before_round, step);
   const size_t pieces = has_round ? absorb(step, tally) : 0;
+  if (has_round) phase_->go_on_to("after");
   const bool changed_later = ask_kinds(&JobKind::after_round, step);
   changed |= changed_later;
 
@@ -91,31 +90,37 @@ void Rounds::take(const Step& step, bool is_first) {
     refreshes_.set_priority(tally.arrived, surveys_.is_late());
   std::optional<Early> early = std::exchange(early_, {});
   if (changed_later || (early && early->calls != team_.calls())) early.reset();
+  is_staged_ &= !changed;
+  const bool stages = early || (!is_staged_ && step.publishes && !worker_.gate_closed());
+  if (stages) phase_->go_on_to("stage");
   if (early) {
     check(share_.model.rows.records_beyond(early->rows) == 0,
           "a round stores the rows that it announced");
     staging_.confirm_early(step.version);
-  } else if (changed && !worker_.gate_closed()) {
+  } else if (stages) {
     staging_.stage(step.version);
   }
+  is_staged_ |= stages;
   note_share();
+  // The tallies also tell the root that all have staged.
   std::vector<Tally> tallies;
-  if (changed) tallies = early ? std::move(early->tallies) : gather(tally);
+  if (changed || stages) tallies = early ? std::move(early->tallies) : gather(tally);
   env_.locked([&]() LOCKED {
     const Duration took = env_.now() - started_at;
     progress_.round_time += took;
     progress_.busy_time += took - (team_.waited() - waited_before);
-    progress_.stream_pace = step.stream_pace;
-    progress_.refreshing_since = refreshes_.running_since();
+    progress_.credit = step.credit;
+    progress_.refreshing_since =
+        refreshes_.is_running() ? refreshes_.running_since() : checks_.running_since();
     if (!team_.is_root()) return;
-    if (changed) {
-      note_evenness(tallies, progress_.evenness);
-      scheduler_.note_tallies(std::move(tallies));
-    }
-    if (changed || unpublished_)
+    if (has_round) note_evenness(tallies, progress_.evenness);
+    if (changed || stages) scheduler_.note_tallies(std::move(tallies));
+    unpublished_ |= changed;
+    if (unpublished_ && is_staged_ && step.publishes)
       unpublished_ = !publish(attempt_, share_, scheduler_.tallies(), staging_.was_early());
   });
 
+  if (has_round) phase_->go_on_to("merge");
   if (share_.store.compact(kCompactionRatio * pieces) > 0) staging_.keep(step.version);
 }
 
@@ -166,6 +171,7 @@ void Rounds::note_share() {
 
 // A round: entries go to their tiles and become changes, and the changes update the model.
 size_t Rounds::absorb(const Step& step, Tally& tally) {
+  phase_->go_on_to("deliver");
   RoundStripes stripes = locked(env_, [&]() LOCKED {
     return fetch_own_stripes(attempt_, team_, share_.through, step.through);
   });
@@ -176,6 +182,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
       deliver_round(attempt_, team_, std::exchange(stripes, {}), share_.placement,
                     share_.window_start, /*is_logged=*/step.round != RoundKind::kCellsOnly);
 
+  phase_->go_on_to("apply");
   for (const tensor::PackedEntries& part : entries) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, part.times().bounds().second);
@@ -187,6 +194,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   share_.through = step.through;
   for (JobKind* kind : kinds_) kind->note_changes(changes);
   imprint_.note(changes);
+  phase_->go_on_to("model");
   update_model(step, changes, tally);
   env_.locked([&]() LOCKED {
     ++progress_.rounds;

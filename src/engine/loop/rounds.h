@@ -1,6 +1,7 @@
 #pragma once
 
-#include "engine/jobs/audits.h"
+#include "base/timeline.h"
+#include "engine/jobs/checks.h"
 #include "engine/jobs/file_copies.h"
 #include "engine/jobs/flushes.h"
 #include "engine/jobs/survey_jobs.h"
@@ -45,26 +46,30 @@ class Rounds {
   Progress& progress_ GUARDED = worker_.progress;
   Share& share_ = worker_.share;
   bool unpublished_ = true;  // On the root: whether the share differs from the latest version.
+  bool is_staged_ = false;   // The share is as it was last staged.
   DeadLabels dead_labels_;
   tensor::ImprintKeeper imprint_;
   Staging staging_{worker_};
   std::optional<Early> early_;
+  std::optional<timeline::Phase> phase_;
 
   Saves saves_{worker_};
   SurveyJobs surveys_{worker_};
   Verifications verifications_{worker_};
   FileCopies copies_{worker_};
   Flushes flushes_{worker_};
-  Audits audits_{worker_};
+  Checks checks_{worker_};
   Refreshes refreshes_{worker_};
   Rebalances rebalances_{worker_};
   WindowMoves window_{worker_, saves_, refreshes_, rebalances_};
 
   // The first three start from the share as the last step left it.
   const std::array<JobKind*, 9> kinds_{&saves_,     &surveys_, &verifications_,
-                                       &flushes_,   &audits_,  &copies_,
+                                       &flushes_,   &checks_,  &copies_,
                                        &refreshes_, &window_,  &rebalances_};
-  Scheduler scheduler_ GUARDED{attempt_, kinds_};  // Only the root's decides.
+  Scheduler scheduler_ GUARDED{attempt_, kinds_, locked(env_, [this]() LOCKED {
+                                 return progress_.credit;
+                               })};  // Only the root's decides.
 };
 
 }  // namespace tidecp::engine

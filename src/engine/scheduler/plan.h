@@ -3,20 +3,34 @@
 #include "cp/gate.h"
 #include "engine/attempt/share.h"
 #include "engine/attempt/tally.h"
-#include "engine/model/refresh_schedule.h"
+#include "engine/scheduler/pace.h"
 #include "engine/scheduler/precedence.h"
 
 namespace tidecp::engine {
 
+inline bool is_gate_closed(const cp::Model& model) {
+  return cp::need(model.summary) == cp::Need::kRefreshNow;
+}
+
+// About so many entries close a gate that has just opened.
+uint64_t entries_that_close_gate(const cp::Summary& summary);
+
 // What the root's jobs tell each other of their state before a step is planned.
 struct Activity {
+  bool checking = false;
+  bool gate_nears_closing = false;
+  bool awaits_refresh = false;  // The gate is closed, and no check can open it.
+  Duration check_time{};        // What the last one took.
+
   bool refreshing = false;
   bool expiring = false;  // That refresh will move the window.
-  bool sweeping = false;  // It is a full one.
   bool refresh_done = false;
-  bool refresh_has_model = false;
-  bool auditing = false;
-  bool saving = false;  // Until the share uses the files of that save.
+  Duration refresh_time{};
+  uint64_t refreshes = 0;  // That have ended.
+
+  bool saving = false;           // Until the share uses the files of that save.
+  bool log_is_too_long = false;  // For more batches, until a save has freed it.
+  bool outgrew_window = false;   // A backlog has stored more time bins than retention keeps.
   bool copying = false;
   bool filling_host = false;  // Tiles are moving in bulk.
 };
@@ -27,7 +41,7 @@ struct Plan {
   const Attempt& attempt;
   const Share& share;
   std::span<const Tally> tallies;  // Of all workers, by seat. Empty before the first step.
-  RefreshSchedule& refreshes;
+  const Pace& pace;
   Time last_round_at;
   bool unpublished = false;  // The share differs from the latest version.
   Activity jobs;
@@ -37,16 +51,14 @@ struct Plan {
   ledger::StripeNumber through = share.through;
   bool may_stage_early = true;  // No job changes the share after the round.
 
-  bool has_new_model = false;    // The step takes up the model of a refresh.
-  bool refresh_is_due = false;   // It starts unless the window moves,
-  bool refresh_is_full = false;  // and will read all cells.
+  // Set if the step takes up the model of a refresh: the entries that it lacks.
+  std::optional<uint64_t> missed_by_new_model;
+  bool refresh_is_due = false;  // It starts, unless the window moves and starts its own.
 
   Time now() const { return attempt.env().now(); }
   const ledger::State& state() const LOCKED { return attempt.state(); }
-  bool gate_closed() const { return cp::need(share.model.summary) == cp::Need::kRefreshNow; }
-
-  // Whether the gate is closed, and no audit is about to open it.
-  bool is_stalled() const { return gate_closed() && !jobs.auditing; }
+  bool gate_closed() const { return is_gate_closed(share.model); }
+  bool will_close_gate() const LOCKED;  // Once all that is admitted has had its round.
 
   // Whether admitted stripes await a round.
   bool lacks_stripes() const LOCKED { return share.through < state().catalog.last(); }

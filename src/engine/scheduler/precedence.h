@@ -52,7 +52,7 @@ class Precedence {
   bool is_load() const { return gate_ == Gate::kLoading; }
   bool lacks_files() const { return cells_ == Cells::kRemote; }
   bool is_saving() const { return cells_ == Cells::kSaving; }
-  bool is_refresh_running() const { return refresh_ == Refresh::kRunning; }
+  bool is_refresh_starting() const { return refresh_ == Refresh::kStarting; }
   bool is_between_refreshes() const { return refresh_ == Refresh::kNone; }
 
   // A log that is too long holds everything up until its checkpoint has freed it, apart from a
@@ -86,11 +86,6 @@ class Precedence {
   // Surveys see only what rounds have stored, so no round waits for a refresh. Behind a closed gate
   // there are few, since the root asks for more batches only between refreshes.
   bool may_round() const { return !is_held(); }
-
-  // A backlog outlives a few pauses, so a calm stream may follow it. That must not close the gate.
-  bool may_run_ahead(bool load_presses) const {
-    return is_between_refreshes() && (is_load() || load_presses);
-  }
 
   bool may_publish() const { return gate_ == Gate::kOpen && !is_held(); }
 

@@ -38,9 +38,9 @@ TEST(Precedence, AClosedGateTakesInWhatIsAdmittedAndThenWaitsForOneRefresh) {
                now.may_checkpoint());
   EXPECT_TRUE(now.may_refresh(false));
   now.start_refresh();
-  EXPECT_FALSE(now.may_run_ahead(/*load_presses=*/true) || now.may_refresh(false));
+  EXPECT_FALSE(now.may_refresh(false));
   now = {Gate::kClosed, Cells::kWhole, Refresh::kRunning};
-  EXPECT_FALSE(now.may_run_ahead(true) || now.may_refresh(false) || now.may_publish());
+  EXPECT_FALSE(now.may_refresh(false) || now.may_publish());
   EXPECT_TRUE(now.may_round());
   now.finish_refresh();
   EXPECT_TRUE(now.may_round());
@@ -56,14 +56,6 @@ TEST(Precedence, ALongLogHoldsUpALoadButNoRefreshThatAVersionNeeds) {
   EXPECT_TRUE(Precedence(Gate::kClosed, Cells::kOverflowing, Refresh::kNone).may_refresh(false));
   now = {Gate::kOpen, Cells::kOverflowing, Refresh::kNone};
   EXPECT_FALSE(now.may_round() || now.may_publish());
-}
-
-TEST(Precedence, ACalmStreamAfterALoadIsPublishedAsUsual) {
-  const Precedence open(Gate::kOpen, Cells::kWhole, Refresh::kNone);
-  EXPECT_FALSE(open.may_run_ahead(/*load_presses=*/false));
-  EXPECT_TRUE(open.may_run_ahead(true));
-  EXPECT_TRUE(Precedence(Gate::kLoading, Cells::kWhole, Refresh::kNone).may_run_ahead(false));
-  EXPECT_FALSE(Precedence(Gate::kClosed, Cells::kWhole, Refresh::kNone).may_run_ahead(false));
 }
 
 TEST(Precedence, TheWindowMovesOnlyWhenNoOtherRefreshRunsOrIsDue) {

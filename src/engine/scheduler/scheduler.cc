@@ -1,5 +1,9 @@
 #include "engine/scheduler/scheduler.h"
 
+#include <spdlog/spdlog.h>
+
+#include "cluster/ledger/messages.h"
+#include "cp/search/check.h"
 #include "engine/attempt/delivery.h"
 
 FILE_RUNS_LOCKED
@@ -7,7 +11,8 @@ FILE_RUNS_LOCKED
 namespace tidecp::engine {
 namespace {
 
-constexpr double kNearlyFull = 0.75;  // Of an admission.
+// What a job has changed waits this long at most for the stream's next version.
+constexpr Duration kLongestWaitForRound = 1500ms;
 
 Precedence precedence_in(const Plan& plan, bool refreshes_are_put_off) {
   using enum Precedence::Gate;
@@ -19,94 +24,114 @@ Precedence precedence_in(const Plan& plan, bool refreshes_are_put_off) {
           plan.jobs.refreshing ? Precedence::Refresh::kRunning : Precedence::Refresh::kNone};
 }
 
-uint64_t entries_that_close_gate(const cp::Summary& summary) {
-  const double share = cp::allowance(summary) / (cp::kLeadPerTurnover * summary.energy);
-  return share > 0 ? static_cast<uint64_t>(std::min(share, 1.0) * summary.nonzeros) : 0;
-}
-
 }  // namespace
 
 std::optional<Step> Scheduler::decide(const Share& share, bool unpublished) {
   const ledger::State& state = attempt_.state();
   if (state.catalog.last() == 0) return std::nullopt;  // The first version needs a batch.
-  Plan plan{attempt_, share, tallies_, refreshes_, last_round_at_, unpublished};
-  Step step{.version = state.next_version(),
-            .through = share.through,
-            .stream_pace = refreshes_.stream_pace()};
-  refreshes_.note_admissions(wants_the_rest_, told_of_hold_at_.has_value());
+  Plan plan{attempt_, share, tallies_, pace_, last_round_at_, unpublished};
+  Step step{.version = state.next_version(), .through = share.through};
   for (JobKind* kind : kinds_) {
     kind->set_command({});
     kind->describe(plan, plan.jobs);
   }
-  plan.rules = precedence_in(plan, refreshes_.yields_to_backlog(share.model.summary));
+  observe(plan);
+  plan.rules = precedence_in(plan, !plan.jobs.expiring && pace_.puts_off_model());
   if (std::ranges::none_of(kinds_, [&](JobKind* kind) LOCKED { return kind->plan_alone(plan); }))
     plan_step(plan, step);
 
+  // The leader would refuse a version that leaves out a stripe.
+  step.publishes = step.through == state.catalog.last() &&
+                   (state.backlog.pending_entries > 0 || !expects_a_round());
+  step.credit = pace_.credit();
   for (const JobKind* kind : kinds_) step.commands.push_back(kind->encoded_command());
-  const bool has_work = plan.rules.may_publish() || step.through > share.through ||
+  const bool has_work = (step.publishes && plan.rules.may_publish()) ||
+                        step.through > share.through ||
                         !std::ranges::all_of(step.commands, &Bytes::empty);
   return has_work ? std::optional(std::move(step)) : std::nullopt;
+}
+
+void Scheduler::observe(const Plan& plan) {
+  const ledger::State& state = plan.state();
+  const Activity& jobs = plan.jobs;
+  const bool is_held = plan.gate_closed() &&
+                       (jobs.checking || jobs.copying || (jobs.refreshing && jobs.awaits_refresh));
+  pace_.observe(
+      {.now = plan.now(),
+       .version = state.next_version(),
+       .pending = state.backlog.pending_entries,
+       .unstored = state.catalog.entries(plan.share.through, state.catalog.last()),
+       .nonzeros = state.latest() != nullptr ? state.latest()->figures.nonzeros : 0,
+       .full_admission = attempt_.version_entries(),
+       .gate_entries = entries_that_close_gate(plan.share.model.summary),
+       .opening = cp::can_check(plan.share.model) ? jobs.check_time : jobs.refresh_time,
+       .refresh = jobs.refresh_time,
+       .refreshes = jobs.refreshes,
+       .is_held = is_held,
+       .awaits_refresh = jobs.awaits_refresh || jobs.copying,
+       .is_starved = !is_held && !(jobs.saving && jobs.log_is_too_long) && !plan.lacks_stripes(),
+       .outgrew_window = jobs.outgrew_window});
 }
 
 void Scheduler::plan_step(Plan& plan, Step& step) {
   const Precedence& rules = plan.rules;
   for (JobKind* kind : kinds_) kind->plan(plan);
-  refreshes_.note_starved(!plan.jobs.refreshing && !rules.is_held() && !plan.lacks_stripes());
   if (rules.may_round())
     step.through = plan.through = round_end(attempt_, plan.through, plan.state().catalog.last());
-  if (plan.through > plan.share.through) last_round_at_ = plan.now();
   for (JobKind* kind : kinds_) kind->plan_with_round(plan);
-  if (plan.may_stage_early && plan.state().roster.protocol() >= kLevel6)
+
+  const bool is_cells_only =
+      !plan.jobs.expiring && !rules.is_refresh_starting() && pace_.puts_off_model();
+  const bool may_invite = rules.may_round() && (is_cells_only || plan.will_close_gate());
+  const auto invitation = may_invite ? pace_.invitation() : std::nullopt;
+  if (is_cells_only) {
+    step.round = RoundKind::kCellsOnly;
+  } else if (plan.may_stage_early && plan.state().roster.protocol() >= kLevel6) {
     step.round = RoundKind::kStagedEarly;
-  if (rules.may_round()) pace_round(plan, step);
-  tell_of_hold(plan, step.version);
-}
-
-void Scheduler::pace_round(const Plan& plan, Step& step) {
-  const cp::Summary& summary = plan.share.model.summary;
-  const bool loading = refreshes_.is_loading();
-  const uint64_t entries = plan.round_entries();
-  const bool full = entries >= kNearlyFull * attempt_.version_entries();
-  if (plan.rules.may_run_ahead(loading && full && refreshes_.yields_to_backlog(summary))) {
-    ask_for_more({attempt_.number, step.through, {to_seconds(refreshes_.pause_before_the_rest())}});
-    if (loading || cp::sweep_due(summary)) step.round = RoundKind::kCellsOnly;
-    refreshes_.note_load();
-  } else if (wants_the_rest_ || (full && plan.rules.is_between_refreshes() &&
-                                 refreshes_.wants_more_first(summary, entries))) {
-    // It no longer asks for a small admission, or a trickle would make a refresh's version stale.
-    ask_for_more({attempt_.number, step.through});
   }
-}
-
-// If the request is lost, the backlog seems to end, and the refresh starts.
-void Scheduler::ask_for_more(ledger::PleaseAdmitMore request) {
-  wants_the_rest_ = request.pause_seconds.value.has_value();
-  if (const auto leader = attempt_.site.ledger.consensus().leader()) {
-    attempt_.site.rpc.send(*leader, request);
+  if (plan.through > plan.share.through) {
+    between_rounds_ = plan.now() - std::exchange(last_round_at_, plan.now());
+    spdlog::debug("version {} takes {} entries{}", step.version, plan.round_entries(),
+                  is_cells_only ? " of a load" : "");
   }
+  invite(step, invitation);
+  tell_of_hold(step, plan.missed_by_new_model ? std::nullopt : pace_.most_pending());
 }
 
-// So that no batch waits for a refresh: the leader admits it meanwhile, or turns it away.
-void Scheduler::tell_of_hold(const Plan& plan, Version version) {
-  const ledger::State& state = attempt_.state();
+// A version that adds no batch costs nearly as much as one that does.
+bool Scheduler::expects_a_round() const {
+  const ledger::Published* latest = attempt_.state().latest();
+  return latest != nullptr && latest->attempt == attempt_.number &&
+         between_rounds_ < kLongestWaitForRound &&
+         attempt_.env().now() <
+             last_round_at_ + std::min(2 * between_rounds_, kLongestWaitForRound);
+}
+
+// It is repeated as long as it holds, and then taken back: an admission would make the version's
+// check stale.
+void Scheduler::invite(const Step& step, std::optional<Pace::Invitation> invitation) {
   const std::optional<NodeId> leader = attempt_.site.ledger.consensus().leader();
-  if (!leader || state.roster.protocol() < kLevel7) return;
-  const cp::Summary& summary = plan.share.model.summary;
-  const Time time = attempt_.env().now();
-  const std::optional<uint64_t> most_pending = leeway_.most_pending(
-      {.now = time,
-       .is_held = plan.gate_closed() &&
-                  (plan.jobs.copying || (plan.jobs.refreshing && plan.rules.is_refresh_running())),
-       .version = version,
-       .pending_entries = state.backlog.pending_entries,
-       .nonzeros = static_cast<uint64_t>(summary.nonzeros),
-       .version_entries = attempt_.version_entries(),
-       .gate_entries = entries_that_close_gate(summary)});
+  if (!leader || !(invitation || has_invited_)) return;
+  has_invited_ = invitation.has_value();
+  ledger::PleaseAdmitMore request{attempt_.number};
+  if (invitation) {
+    request.after = step.through;
+    request.least_entries = {invitation->least_entries};
+    if (invitation->silence) request.pause_seconds = {to_seconds(*invitation->silence)};
+  }
+  attempt_.site.rpc.send(*leader, request);
+}
+
+// So that no batch waits long for a refresh: the leader admits it meanwhile, or turns it away.
+void Scheduler::tell_of_hold(const Step& step, std::optional<uint64_t> most_pending) {
+  const std::optional<NodeId> leader = attempt_.site.ledger.consensus().leader();
+  const Time now = attempt_.env().now();
   const bool is_known =
-      most_pending ? told_of_hold_at_ > time - ledger::VersionIsHeld::kRepeat : !told_of_hold_at_;
-  if (is_known) return;
-  told_of_hold_at_ = most_pending ? std::optional(time) : std::nullopt;
-  attempt_.site.rpc.send(*leader, ledger::VersionIsHeld{attempt_.number, version, most_pending});
+      most_pending ? told_of_hold_at_ > now - ledger::VersionIsHeld::kRepeat : !told_of_hold_at_;
+  if (!leader || is_known || attempt_.state().roster.protocol() < kLevel7) return;
+  told_of_hold_at_ = most_pending ? std::optional(now) : std::nullopt;
+  attempt_.site.rpc.send(*leader,
+                         ledger::VersionIsHeld{attempt_.number, step.version, most_pending});
 }
 
 void Scheduler::note_tallies(std::vector<Tally> tallies) {

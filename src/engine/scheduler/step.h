@@ -17,7 +17,8 @@ struct Step {
   ledger::StripeNumber through = 0;  // Run a round on the stripes up to this one.
   RoundKind round = RoundKind::kUsual;
   std::vector<Bytes> commands;  // One for each kind of job, and empty if it has nothing to do.
-  double stream_pace = 0;       // For whichever worker is the root of the next attempt.
+  bool publishes = false;  // Stage the shares afterwards, if they are new and the gate is open.
+  Duration credit{};       // Of the Pace, for whichever worker is the root of the next attempt.
 };
 
 }  // namespace tidecp::engine

@@ -123,7 +123,7 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
     team.gather(true);
     return deep;
   };
-  deep_.emplace(attempt, job_number, std::move(survey));
+  deep_ = Job<Deep>(attempt, job_number, std::move(survey));
 }
 
 std::optional<Surveys::Deep> Surveys::take_deep(const Attempt& attempt) {
@@ -174,7 +174,7 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
     }
     return outcome;
   };
-  quick_.emplace(attempt, job_number, std::move(survey), Priority::kNormal);
+  quick_ = Job<Outcome>(attempt, job_number, std::move(survey), Priority::kNormal);
 }
 
 SurveyState Surveys::state() const {

@@ -89,7 +89,9 @@ void Analyst::check(const History& history, Marks& marks) const {
 TEST(Queries, AreExactUnderRandomFaults) {
   const char* const wanted = std::getenv("TIDECP_SEEDS");
   Marks marks;
-  for (uint64_t seed = 1; seed <= (wanted != nullptr ? std::stoul(wanted) : 40); ++seed) {
+  // Few answers are cut short, so further seeds may be needed to judge enough of those.
+  const uint64_t seeds = wanted != nullptr ? std::stoul(wanted) : 40;
+  for (uint64_t seed = 1; seed <= (marks["first rows"] > 20 ? 1 : 2) * seeds; ++seed) {
     SCOPED_TRACE(seed);
     Plan plan(seed);
     if (seed % 2 == 0) plan.keep_history();

@@ -7,8 +7,10 @@ namespace {
 
 class Stalls : public Scenario {
  protected:
-  void close_the_gate() {
-    found(3);
+  void close_the_gate(uint64_t round_entries = engine::Options().round_entries) {
+    Plan plan = calm_plan(3);
+    plan.options.engine.round_entries = round_entries;
+    found(plan);
     world().run_for(10s);
     for (const NodeId node : cluster().members())
       cluster().machine(node).conditions().background_delay = 30s;
@@ -55,8 +57,8 @@ TEST_F(Stalls, ASmallBatchJoinsTheVersionThatWaitsForARefresh) {
 }
 
 TEST_F(Stalls, ALargeBatchIsRefusedForCertainAndSmallOnesStillPass) {
-  close_the_gate();
-  for (const uint64_t seq : {1, 2}) {  // The first has been stored by then.
+  close_the_gate(/*round_entries=*/1500);  // Such a batch is over four full admissions.
+  for (const uint64_t seq : {1, 2}) {      // The first has been stored by then.
     const std::optional<Error> error = put(seq, 20'000);
     ASSERT_TRUE(error);
     EXPECT_EQ(error->code(), Code::kBusy);
@@ -82,10 +84,17 @@ TEST_F(Stalls, AVersionComesThoughEveryBatchClosesTheGate) {
   }
 }
 
-// journal/bugs/sustainable_feed_gets_429.md
-TEST_F(Stalls, DISABLED_ALargeBatchIsTakenWhileTheQueueHasRoom) {
+TEST_F(Stalls, ALargeBatchIsTakenWhileTheQueueHasRoom) {
   close_the_gate();
   EXPECT_FALSE(put(1, 20'000));
+}
+
+// journal/bugs/sustainable_feed_gets_429.md
+TEST_F(Stalls, DISABLED_ALargeBatchIsTakenBesideASecondRefresh) {
+  close_the_gate();
+  ASSERT_FALSE(put(1, 20'000));
+  world().run_for(35s);
+  EXPECT_FALSE(put(2, 20'000));
 }
 
 TEST_F(Stalls, ASlowNodeLosesItsWorkThoughItAloneHoldsABatch) {

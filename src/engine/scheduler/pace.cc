@@ -1,0 +1,244 @@
+#include "engine/scheduler/pace.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tidecp::engine {
+namespace {
+
+struct Policy {
+  // Shares of a full admission. Less than the first is no sign that batches are left waiting, and
+  // less than the second makes no backlog, even of senders with little in flight.
+  double full = 0.75;
+  double trickle = 0.125;
+
+  // A version takes batches for so many times as long as it then takes to open the gate. In a load,
+  // the same multiple of the load's age is a bound too.
+  int taking = 3;
+
+  // No version is held this long for batches, and no batch this long for a version, unless that
+  // gains much.
+  Duration noticeable = 1s;
+
+  // A batch may wait this long to spare a version a second refresh. Soon after, it is turned away.
+  Duration longest_hold = 3s;
+
+  // This share of the tensor, or so many entries, need not wait even that long.
+  double small_share = 0.01;
+  double small_entries = 1000;
+
+  // A backlog is a load once it has lasted as long as the cluster had kept up, but this long at
+  // most, or has brought so many entries for each one that was there before. The first version of
+  // such a load may wait this long.
+  Duration longest_lag = 2min;
+  double dwarfing = 8;
+  Duration first_wait = 30s;
+
+  // A check can vouch for a refreshed model that has missed about this share of its tensor. It is
+  // also what a load may add while old bins wait to expire.
+  double most_growth = 0.5;
+
+  // A load has eased once it needs less than this share of the rounds' time. It is above a half,
+  // so that half of a load's rate is none. It must also have brought less than this share of the
+  // tensor meanwhile, or it would outgrow the refresh.
+  double least_pressure = 0.6;
+  double least_growth = 0.25;
+
+  uint64_t most_unstored = 4;  // In full admissions.
+};
+constexpr Policy kPolicy;
+
+}  // namespace
+
+void Pace::Pressure::note(uint64_t entries, Duration took, uint64_t full_admission) {
+  passed_ += took;
+  if (entries == 0) return;
+  entries_ += entries;
+  largest_ = std::min(std::max(largest_, entries), full_admission);
+  seconds_an_entry_ = std::min(seconds_an_entry_, to_seconds(took) / entries);
+  needed_ += entries >= kPolicy.full * largest_ ? took : from_seconds(entries * seconds_an_entry_);
+}
+
+bool Pace::Pressure::has_eased(Duration span, double most_entries) {
+  if (passed_ < span) return false;
+  const bool has_eased = needed_ < kPolicy.least_pressure * passed_ && entries_ < most_entries;
+  passed_ = needed_ = {};
+  entries_ = 0;
+  return has_eased;
+}
+
+Pace::Pace(int rest, std::optional<Duration> credit)
+    : rest_(rest), credit_(credit.value_or(kPolicy.first_wait)) {}
+
+void Pace::observe(const Facts& facts) {
+  const Facts before = std::exchange(facts_, facts);
+  if (before.version != 0) follow_credit(before);
+  if (before.is_held) turn_.held += facts.now - before.now;
+  if (backlog_ && is_over(before)) backlog_.reset();
+  if (facts.version != before.version) {
+    last_hold_ = turn_.held;
+    published_ += before.pending;
+    turn_ = {};
+  }
+  if (!turn_.began && facts.pending > 0) turn_.began = facts.now;
+  follow_backlog();
+  follow_hold(before);
+  if (should_put_off()) {
+    turn_.put_off = PutOff::kNow;
+  } else if (puts_off_model()) {
+    turn_.put_off = PutOff::kOver;
+  }
+}
+
+// A feed that has just needed a load has not shown that it can do without.
+void Pace::follow_credit(const Facts& before) {
+  const Duration passed = facts_.now - before.now;
+  if (before.is_starved) {
+    credit_ += passed;
+  } else if (has_lasted() || (backlog_ && before.is_held && is_full(before.pending))) {
+    credit_ -= passed;
+  } else {
+    unjudged_ += passed;
+  }
+  // Only what has queued up meanwhile shows whether a version has kept up.
+  if (facts_.version != before.version)
+    credit_ += (is_full(facts_.pending) ? -1 : 1) * std::exchange(unjudged_, {});
+  credit_ = is_load() ? 0s : std::min(credit_, kPolicy.longest_lag);
+  has_eased_ &= credit_ < kPolicy.first_wait + facts_.refresh;
+}
+
+void Pace::follow_backlog() {
+  const Time now = facts_.now;
+  if (!backlog_) {
+    if (facts_.unstored < share(kPolicy.trickle) || turn_.put_off != PutOff::kNotYet) return;
+    backlog_ = {.began = now,
+                .published = published_,
+                .earlier = std::max(facts_.nonzeros, published_),
+                .fed_at = now};
+  }
+  const uint64_t entries = published_ - backlog_->published + facts_.pending;
+  backlog_->is_load |= entries >= kPolicy.dwarfing * backlog_->earlier ||
+                       ((has_lasted() || turn_.was_refreshed) && credit_ < -facts_.refresh);
+}
+
+bool Pace::has_lasted() const { return backlog_ && published_ > backlog_->published; }
+
+bool Pace::is_over(const Facts& before) {
+  Backlog& backlog = *backlog_;
+  const Time now = facts_.now;
+  if (!before.is_starved) backlog.fed_at = std::max(backlog.fed_at, now);
+  if (now - backlog.fed_at >= longest_pause()) return true;
+  if (facts_.version != before.version) {
+    // Senders that were turned away during a long hold take a while to come back.
+    if (turn_.held > kPolicy.longest_hold) backlog.fed_at = now + kPolicy.longest_hold;
+    return !is_load() && now >= backlog.fed_at && (!is_full(before.pending) || facts_.pending == 0);
+  }
+
+  const uint64_t stored = (facts_.pending - facts_.unstored) - (before.pending - before.unstored);
+  if (before.is_held || (stored == 0 && !before.is_starved) || now < backlog.fed_at) return false;
+  backlog.pressure.note(stored, now - before.now, facts_.full_admission);
+  // A sender that is slower than the rounds, but too fast for versions, must not keep refreshes
+  // busy.
+  const int refreshes = has_eased_ ? kPolicy.taking : 1;
+  const double most_entries = refreshes * kPolicy.least_growth * (facts_.nonzeros + facts_.pending);
+  if (!backlog.pressure.has_eased(std::max(refreshes * facts_.refresh, kPolicy.noticeable),
+                                  most_entries) ||
+      !is_load())
+    return false;
+  has_eased_ = true;
+  return true;
+}
+
+void Pace::follow_hold(const Facts& before) {
+  turn_.was_refreshed |= turn_.first_held && facts_.refreshes > before.refreshes;
+  if (!facts_.is_held || facts_.refreshes > before.refreshes) {
+    if (const auto pending = std::exchange(turn_.pending_before_hold, {}))
+      turn_.setbacks += facts_.pending > *pending ? 1 : 0;
+  }
+  if (!facts_.is_held) return;
+  if (!turn_.first_held) {
+    turn_.first_held = facts_.now;
+    turn_.first_held_entries = facts_.nonzeros + facts_.pending;
+  }
+  if (!turn_.pending_before_hold) turn_.pending_before_hold = facts_.pending;
+}
+
+uint64_t Pace::share(double of_admission) const {
+  return std::ceil(of_admission * facts_.full_admission);
+}
+
+bool Pace::is_full(uint64_t entries) const { return entries >= share(kPolicy.full); }
+
+bool Pace::is_worth_sharing(Duration cost) const { return rest_ * cost >= kPolicy.noticeable; }
+
+// The longer a backlog was, the less a pause means.
+Duration Pace::longest_pause() const {
+  return std::clamp<Duration>((facts_.now - backlog_->began) / 20, 1s, 10s);
+}
+
+bool Pace::should_put_off() const {
+  // A load saves cells ahead of the latest version, so there must be one.
+  if (!is_load() || facts_.version == 1 || !turn_.began || turn_.put_off == PutOff::kOver)
+    return false;
+  if (turn_.put_off == PutOff::kNotYet) {
+    // A version that has begun to wait goes on with that, unless a load dwarfs what it had then.
+    const bool is_worth_it =
+        turn_.first_held
+            ? facts_.pending >= kPolicy.dwarfing * turn_.first_held_entries
+            : is_worth_sharing(facts_.refresh) &&
+                  (facts_.pending >= share(kPolicy.trickle) || facts_.now < backlog_->fed_at);
+    if (!is_worth_it) return false;
+  }
+  // The next refresh will take longer than the last by as much as the tensor has grown.
+  const double growth = facts_.pending / std::max<double>(facts_.nonzeros, 1);
+  const Duration refresh = std::max(facts_.refresh, kPolicy.noticeable / rest_);
+  const Duration by_cost = from_seconds(rest_ * (1 + growth) * to_seconds(refresh));
+  const Duration by_age =
+      std::max(kPolicy.taking * (*turn_.began - backlog_->began), kPolicy.first_wait);
+  return facts_.now - *turn_.began < std::min(by_cost, by_age) &&
+         !(facts_.outgrew_window && growth >= kPolicy.most_growth);
+}
+
+std::optional<Pace::Invitation> Pace::invitation() const {
+  if (puts_off_model()) return Invitation{share(kPolicy.trickle), longest_pause() / 5};
+  if (turn_.put_off == PutOff::kOver || facts_.version == 1) return std::nullopt;
+  // The refresh of a small tensor must not hold up the load behind it.
+  if (const uint64_t dwarfing = kPolicy.dwarfing * turn_.first_held_entries;
+      facts_.is_held && dwarfing <= facts_.full_admission && turn_.setbacks == 0) {
+    return Invitation{std::max(dwarfing, share(kPolicy.trickle))};
+  }
+  const Duration cost = std::max(facts_.opening, last_hold_);
+  if (!turn_.began || turn_.first_held || !is_full(facts_.unstored) || !is_worth_sharing(cost) ||
+      facts_.now - *turn_.began >= kPolicy.taking * cost) {
+    return std::nullopt;
+  }
+  return Invitation{share(kPolicy.full)};
+}
+
+std::optional<uint64_t> Pace::most_pending() const {
+  if (!turn_.pending_before_hold || puts_off_model() ||
+      facts_.now < *turn_.first_held + kPolicy.noticeable) {
+    return std::nullopt;
+  }
+  return std::min(*turn_.pending_before_hold + allowance(),
+                  facts_.pending - facts_.unstored + kPolicy.most_unstored * facts_.full_admission);
+}
+
+// The feed goes on beside a version's first refresh, and a check then covers what has come. A
+// backlog that has had its turn would surely fail that check, so only small batches pass it by.
+// After that the allowance falls to nothing, so that a version comes however heavy the entries are.
+uint64_t Pace::allowance() const {
+  if (!facts_.awaits_refresh || turn_.was_refreshed) {
+    return turn_.setbacks < 2 ? facts_.gate_entries / 2 : 0;
+  }
+  const double nonzeros = facts_.nonzeros + *turn_.pending_before_hold;
+  if (facts_.version == 1 || (turn_.put_off == PutOff::kOver && backlog_) ||
+      facts_.now < *turn_.first_held + kPolicy.longest_hold)
+    return std::min<double>(std::max(kPolicy.small_share * nonzeros, kPolicy.small_entries),
+                            facts_.full_admission);
+  return std::max<double>(kPolicy.most_growth * nonzeros,
+                          kPolicy.most_unstored * facts_.full_admission);
+}
+
+}  // namespace tidecp::engine

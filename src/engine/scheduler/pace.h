@@ -1,0 +1,129 @@
+#pragma once
+
+#include <cmath>
+#include <optional>
+
+#include "base/types.h"
+
+namespace tidecp::engine {
+
+// The root's decision on how much a version takes in while its gate is closed. Opening the gate
+// costs about the same however much is new, and every admission undoes it. So a version first takes
+// the batches that wait, for a time in proportion to that cost. That does not depend on how much
+// the last versions took, so no slow state can keep itself up. It reads no clock, and
+// journal/pace.md has the reasons.
+class Pace {
+ public:
+  struct Facts {
+    Time now;
+    Version version = 0;          // The next.
+    uint64_t pending = 0;         // The entries that await it,
+    uint64_t unstored = 0;        // and those of them that await a round.
+    uint64_t nonzeros = 0;        // Of the latest version.
+    uint64_t full_admission = 0;  // In entries.
+    uint64_t gate_entries = 0;    // About so many close a gate that has just opened.
+    Duration opening{};           // What the check, or else the refresh, that opens it takes.
+    Duration refresh{};           // What a full refresh takes.
+    uint64_t refreshes = 0;       // So many have ended.
+    bool is_held = false;         // The gate is closed, and a job is under way to open it.
+    bool awaits_refresh = false;  // No check can open it.
+    bool is_starved = false;      // The rounds wait for nothing but batches.
+    bool outgrew_window = false;  // More time bins are stored than retention keeps.
+  };
+
+  // What the leader is asked to add to the version.
+  struct Invitation {
+    uint64_t least_entries = 0;
+    std::optional<Duration> silence;  // After this long with no offer, any amount will do.
+  };
+
+  // In a load, rounds get up to `rest` times as long as full refreshes.
+  // An earlier attempt may have left a credit().
+  explicit Pace(int rest, std::optional<Duration> credit = {});
+
+  void observe(const Facts& facts);
+
+  // How much longer the cluster has lately kept up than it has been behind.
+  Duration credit() const { return credit_; }
+
+  // Whether batches come faster than versions take them.
+  bool is_backlogged() const { return backlog_.has_value(); }
+
+  // Whether that backlog is so long, or so large, that nobody would want the versions within it.
+  bool is_load() const { return backlog_ && backlog_->is_load; }
+
+  // Whether rounds should only store cells for now, and leave the model to a later refresh. Each
+  // version has at most one such spell.
+  bool puts_off_model() const { return turn_.put_off == PutOff::kNow; }
+
+  // For a version whose gate is closed, or will be after the round that is starting.
+  std::optional<Invitation> invitation() const;
+
+  // Once the version has been held for long, the most entries that may await it.
+  std::optional<uint64_t> most_pending() const;
+
+ private:
+  // Tells when a load no longer needs most of the rounds' time. They need not go idle for that,
+  // since any feed can pay their fixed costs. So a small round counts only for what its entries
+  // would take at the best speed.
+  class Pressure {
+   public:
+    // A round, or with no entries a wait.
+    void note(uint64_t entries, Duration took, uint64_t full_admission);
+    bool has_eased(Duration span, double most_entries);  // It answers once in each such span.
+
+   private:
+    uint64_t largest_ = 0;                // Of the rounds.
+    double seconds_an_entry_ = HUGE_VAL;  // In the quickest.
+    uint64_t entries_ = 0;                // These three are of the present span.
+    Duration passed_{};
+    Duration needed_{};
+  };
+
+  struct Backlog {
+    Time began;
+    uint64_t published = 0;  // The entries before it,
+    uint64_t earlier = 0;    // or the nonzeros if those were more.
+    Time fed_at;             // When senders were last known to have more.
+    Pressure pressure;
+    bool is_load = false;
+  };
+
+  enum class PutOff : uint8_t { kNotYet, kNow, kOver };
+
+  // The next version's history.
+  struct Turn {
+    std::optional<Time> began;  // With its first batch.
+    std::optional<Time> first_held;
+    uint64_t first_held_entries = 0;  // Those of the tensor, and those that were pending.
+    Duration held{};
+    std::optional<uint64_t> pending_before_hold;  // Set while it is held.
+    int setbacks = 0;  // Its holds that have ended with more pending than they began with.
+    bool was_refreshed = false;  // It has waited for a refresh to its end.
+    PutOff put_off = PutOff::kNotYet;
+  };
+
+  void follow_credit(const Facts& before);
+  bool is_over(const Facts& before);
+  void follow_backlog();
+  void follow_hold(const Facts& before);
+  bool should_put_off() const;
+  bool has_lasted() const;  // Whether the backlog has outlasted a version.
+  uint64_t share(double of_admission) const;
+  bool is_full(uint64_t entries) const;
+  bool is_worth_sharing(Duration cost) const;
+  Duration longest_pause() const;
+  uint64_t allowance() const;
+
+  const int rest_;
+  Facts facts_;
+  std::optional<Backlog> backlog_;
+  Duration credit_;      // How much longer the cluster has lately kept up than it has been behind.
+  Duration unjudged_{};  // Of the next version's time.
+  bool has_eased_ = false;  // The last load seemed to, and no long calm has proved that right.
+  uint64_t published_ = 0;  // In entries.
+  Turn turn_;
+  Duration last_hold_{};  // Of the last version.
+};
+
+}  // namespace tidecp::engine

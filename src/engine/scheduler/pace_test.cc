@@ -1,0 +1,208 @@
+#include "engine/scheduler/pace.h"
+
+#include <gtest/gtest.h>
+
+namespace tidecp::engine {
+namespace {
+
+constexpr uint64_t kFull = 1000;
+
+// A tensor of a million nonzeros, whose check takes a second and whose refresh takes ten.
+class PaceTest : public testing::Test {
+ protected:
+  void pass(Duration time) {
+    facts_.now += time;
+    pace_.observe(facts_);
+  }
+
+  // Returns whether the leader was asked for more.
+  bool round(uint64_t entries, Duration work = 100ms) {
+    facts_.pending += entries;
+    facts_.unstored = entries;
+    facts_.is_starved = false;
+    pass(0s);
+    const bool invites = pace_.invitation().has_value();
+    facts_.unstored = 0;
+    pass(work);
+    return invites;
+  }
+
+  void starve(Duration time) {
+    facts_.is_starved = true;
+    pass(0s);
+    pass(time);
+  }
+
+  void hold(bool is_held, bool awaits_refresh) {
+    facts_.is_held = is_held;
+    facts_.awaits_refresh = awaits_refresh;
+    facts_.is_starved = false;
+    pass(0s);
+  }
+
+  // Under pressure the same record admits the next batches.
+  void publish(uint64_t admitted) {
+    facts_.nonzeros += std::exchange(facts_.pending, admitted);
+    facts_.unstored = admitted;
+    ++facts_.version;
+    hold(false, false);
+    facts_.pending = 0;
+  }
+
+  // Returns for how long the version took full admissions.
+  Duration version_under_pressure(uint64_t next = kFull) {
+    const Time began = facts_.now;
+    while (round(kFull)) {
+    }
+    const Duration took = facts_.now - began;
+    hold(true, false);
+    pass(facts_.opening);
+    publish(next);
+    return took;
+  }
+
+  Pace pace_{8};
+  Pace::Facts facts_{.now = Time() + 1h,
+                     .version = 2,
+                     .nonzeros = 1'000'000,
+                     .full_admission = kFull,
+                     .gate_entries = 100,
+                     .opening = 1s,
+                     .refresh = 10s};
+};
+
+TEST_F(PaceTest, AVersionThatLeavesNothingWaitingAsksForNoMore) {
+  EXPECT_FALSE(round(kFull / 2));
+  publish(0);
+  EXPECT_FALSE(pace_.is_backlogged());
+}
+
+TEST_F(PaceTest, UnderPressureRoundsGetMostOfTheTimeWhateverOpeningTheGateCosts) {
+  for (const Duration opening : {200ms, 1000ms, 5000ms}) {
+    facts_.opening = opening;
+    EXPECT_NEAR(to_seconds(version_under_pressure()), 3 * to_seconds(opening), 0.15);
+  }
+}
+
+TEST_F(PaceTest, TheBatchesThatWaitedOutALongHoldShareOneVersion) {
+  round(10);
+  hold(true, true);
+  pass(2s);
+  publish(kFull);
+  facts_.opening = 10ms;
+  EXPECT_NEAR(to_seconds(version_under_pressure()), 6, 0.15);
+  EXPECT_LT(version_under_pressure(), 200ms);
+}
+
+TEST_F(PaceTest, ABacklogOfMinutesIsALoadWhoseVersionsStillCome) {
+  starve(1h);
+  const Time began = facts_.now;
+  while (facts_.now < began + 100s) EXPECT_LT(version_under_pressure(), 4s);
+  EXPECT_FALSE(pace_.is_load());
+  while (!pace_.is_load()) version_under_pressure();
+  const Duration took = version_under_pressure();
+  EXPECT_GT(took, 8 * facts_.refresh);
+  EXPECT_LT(took, 3 * (facts_.now - took - began));
+}
+
+TEST_F(PaceTest, ABacklogThatDwarfsTheTensorIsALoadAtOnce) {
+  facts_.nonzeros = kFull;
+  for (int i = 0; i < 8; ++i) round(kFull);
+  EXPECT_TRUE(pace_.puts_off_model());
+  facts_.outgrew_window = true;
+  pass(0s);
+  EXPECT_FALSE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, ALoadLastsOnlyWhileTheRoundsWorkTwiceAsLongAsTheyWait) {
+  facts_.nonzeros = 0;
+  for (int i = 0; i < 600; ++i) {
+    round(kFull, 70ms);
+    starve(30ms);
+    ASSERT_TRUE(pace_.is_load());
+  }
+  const Time eased_at = facts_.now;
+  while (pace_.is_load()) {
+    round(kFull, 50ms);
+    starve(50ms);
+    ASSERT_LT(facts_.now, eased_at + 2 * facts_.refresh);
+  }
+}
+
+// Rounds have fixed costs, so any feed can keep them busy.
+TEST_F(PaceTest, ALoadEndsOnceItsAdmissionsHaveShrunk) {
+  facts_.nonzeros = 0;
+  for (int i = 0; i < 600; ++i) round(kFull);
+  const Time eased_at = facts_.now;
+  while (pace_.is_load()) {
+    round(kFull / 2);
+    ASSERT_LT(facts_.now, eased_at + 2 * facts_.refresh);
+  }
+  EXPECT_FALSE(round(kFull));
+  EXPECT_FALSE(pace_.puts_off_model()) << "this version has had its turn";
+}
+
+TEST_F(PaceTest, ALoadEndsSoonAfterItsLastBatch) {
+  facts_.nonzeros = 0;
+  round(kFull);
+  starve(900ms);
+  EXPECT_TRUE(pace_.puts_off_model());
+  pass(100ms);
+  EXPECT_FALSE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, ALoadOutlastsTheAbsenceOfSendersThatWereTurnedAway) {
+  facts_.nonzeros = 0;
+  facts_.opening = 10s;
+  version_under_pressure(1);
+  EXPECT_TRUE(round(1));
+  starve(3s);
+  EXPECT_TRUE(pace_.puts_off_model());
+  pass(3s);
+  EXPECT_FALSE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, ALoadIsInvitedPastTheRefreshOfATensorThatItWouldDwarf) {
+  facts_.nonzeros = 10;
+  round(10);
+  hold(true, true);
+  EXPECT_EQ(pace_.invitation().value_or(Pace::Invitation()).least_entries, 160);
+  round(160);
+  EXPECT_TRUE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, ACalmStreamAfterALoadIsPublishedAsUsual) {
+  facts_.nonzeros = 0;
+  version_under_pressure(kFull / 10);
+  ASSERT_TRUE(pace_.is_load());
+  EXPECT_FALSE(round(kFull / 10));
+  EXPECT_FALSE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, TheFeedGoesOnBesideOneRefreshAndThenAVersionMustCome) {
+  round(10);
+  hold(true, true);
+  EXPECT_FALSE(pace_.most_pending());
+  pass(1s);
+  while (pace_.most_pending() >= facts_.pending + kFull) round(kFull, 0s);
+  EXPECT_EQ(facts_.pending, 10 + kFull) << "large batches wait longer";
+  pass(2s);
+  while (pace_.most_pending() >= facts_.pending + kFull) round(kFull);
+  EXPECT_NEAR(facts_.pending, facts_.nonzeros / 2, kFull);
+  for (const uint64_t allowed : {facts_.gate_entries / 2, uint64_t{0}}) {
+    ++facts_.refreshes;
+    hold(true, true);
+    EXPECT_EQ(pace_.most_pending(), facts_.pending + allowed);
+    round(allowed);
+  }
+}
+
+TEST_F(PaceTest, AdmissionsBesideARefreshDoNotOutrunTheRounds) {
+  round(10);
+  hold(true, true);
+  pass(3s);
+  EXPECT_EQ(pace_.most_pending(), 10 + 4 * kFull);
+}
+
+}  // namespace
+}  // namespace tidecp::engine
