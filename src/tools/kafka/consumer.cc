@@ -59,10 +59,11 @@ class BrokenRuns {
 
   void throw_if_unreadable(std::string_view topic) const {
     if (has_read_nothing() || have_lasted()) {
-      throw Error(Code::kInvalid,
-                  "cannot read topic {}: its last {} rows are all  They are read again by the "
-                  "next run",
-                  topic, length());
+      throw Error(
+          Code::kInvalid,
+          "cannot read topic {}: its last {} rows are all broken. They are read again by the "
+          "next run",
+          topic, length());
     }
     if (has_only_others()) {
       throw Error(Code::kInvalid,
