@@ -3,7 +3,7 @@
     PYTHONPATH=tests python3 bench/failover.py --nodes 5 kill:1 freeze:1:leader kill:2
 
 A fault is `kill`, `freeze` or `cut`, the number of neighbouring nodes or `zone`, and perhaps `leader`, to include that
-node. A frozen process is silent, but its kernel still answers. A cut parts the nodes from the others, though not from
+node. `restart:all` kills every node and starts it again at once. A frozen process is silent, but its kernel still answers. A cut parts the nodes from the others, though not from
 clients, and needs root. The stream is `tidecp bench`, which sends to all nodes and audits the result. The nodes come
 back before the next fault. Unknown flags go to every node.
 """
@@ -58,6 +58,8 @@ def count_unsealed(cluster: Cluster) -> int:
 
 def choose_victims(cluster: Cluster, count: str, with_leader: bool) -> list[Node]:
     nodes = cluster.nodes
+    if count == "all":
+        return list(nodes)
     first = nodes.index(cluster.leader()) + (0 if with_leader else 1)
     if count == "zone":
         return nodes[first % ZONES :: ZONES]
@@ -76,6 +78,9 @@ def strike(cluster: Cluster, manner: str, victims: list[Node]) -> None:
         assert isinstance(cluster, HostCluster)
         others = [host for host in cluster.hosts if host not in victims]
         cut(others, [host for host in cluster.hosts if host in victims])
+    elif manner == "restart":
+        kill(victims)
+        start(victims)
     else:
         for node in victims:
             node.signal({"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}[manner])
@@ -84,7 +89,7 @@ def strike(cluster: Cluster, manner: str, victims: list[Node]) -> None:
 def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
     manner, count, *leader = fault.split(":")
     victims = choose_victims(cluster, count, bool(leader))
-    survivors = [node for node in cluster.nodes if node not in victims]
+    survivors = [node for node in cluster.nodes if node not in victims] or victims
     argv = [*map(str, bench), "--url", ",".join(cluster.urls), "--json"]
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
         assert load.stderr is not None
@@ -104,6 +109,8 @@ def fail(cluster: Cluster, fault: str, bench: list[object]) -> None:
         f"{figures['load']['refusals']} refusals, {len(kept)} of {len(before)} ids kept",
     )
     print_phases(survivors, failed_at)
+    if manner == "restart":
+        return
     kill(victims)
     if isinstance(cluster, HostCluster):
         cluster.heal()
