@@ -112,7 +112,7 @@ size_t count_kept(const Period& period, double new_bytes) {
 
 // Each ordinary overlay repeats the one before. A lasting one is due once those have cost about as
 // much as it would, and the same holds for saving a small period whole.
-void review_overlays(const SaveRequest& request, Reviewed& reviewed) {
+void review_overlays(const SaveRequest& request, bool may_chain, Reviewed& reviewed) {
   constexpr const CheckpointPolicy& policy = kCheckpointPolicy;
   Period& period = reviewed.period;
   const double new_bytes = reviewed.changed * policy.bytes_per_overlaid_cell;
@@ -123,8 +123,7 @@ void review_overlays(const SaveRequest& request, Reviewed& reviewed) {
   const bool is_weak = std::ranges::any_of(period.lasting, &Period::Lasting::is_weak);
   if (period.is_sealed) {
     if (is_weak || spared > lasting_bytes) reviewed.lasting_kept = 0;
-  } else if (request.may_chain && !request.inventory.nonzeros.contains(tensor::Times().last) &&
-             (is_weak || spared > 0)) {
+  } else if (may_chain && (is_weak || spared > 0)) {
     reviewed.lasting_kept = count_kept(period, new_bytes);
     const double chained = lasting_bytes + new_bytes;
     period.rewrite |= chained >= policy.chain_ratio * period.bytes ||
@@ -145,6 +144,7 @@ Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cel
   const uint64_t changed = inventory.changed.at(place);
   const uint64_t nonzeros = nonzeros_in(inventory, period.times);
   bool wants_files = sealing.suits(period.times, period.is_sealed);
+  bool may_chain = request.may_chain && !inventory.nonzeros.contains(tensor::Times().last);
   if (period.is_sealed) {
     period.rewrite |=
         period.may_vanish && (changed > 0 || nonzeros != period.cells || !period.lasting.empty());
@@ -157,11 +157,14 @@ Reviewed review_one(const SaveRequest& request, size_t place, uint64_t least_cel
     const std::vector<tensor::Times> pieces = cut(inventory, period.times, least_cells);
     const auto has_closed = [&](tensor::Times times) { return sealing.suits(times, false); };
     period.rewrite |= pieces.size() > 1 && std::ranges::any_of(pieces, has_closed);
+    // A load keeps several bins busy, and the first to be sealed would have the others written
+    // again.
+    may_chain &= pieces.size() <= 2;
   }
   const bool is_taken = wants_files && sealing.take(nonzeros);
   period.rewrite |= is_taken;
   Reviewed reviewed{period, changed, nonzeros, is_taken};
-  review_overlays(request, reviewed);
+  review_overlays(request, may_chain, reviewed);
   return reviewed;
 }
 

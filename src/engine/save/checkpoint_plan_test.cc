@@ -354,6 +354,17 @@ TEST(CheckpointPlan, AChainIsWrittenAgainFromItsDamagedPartOn) {
   EXPECT_TRUE(disks.is_restorable());
 }
 
+TEST(CheckpointPlan, NoChainSpansManyBins) {
+  Disks disks(10'000);
+  disks.chains = true;
+  for (uint64_t time = 1; time <= 6; ++time) {
+    disks.add(time, 20'000);
+    disks.save();
+    EXPECT_GE(periods_of(disks.state).size() + 2, time);
+  }
+  EXPECT_TRUE(disks.is_restorable());
+}
+
 TEST(CheckpointPlan, CellsThatKeepChangingAreNotKeptManyTimes) {
   Disks disks(200);
   disks.chains = true;
