@@ -17,7 +17,28 @@ namespace {
 constexpr std::array<std::string_view, 4> kRoles = {"read", "ingest", "analyst", "admin"};
 constexpr std::array<std::string_view, 3> kStandings = {"active", "suspended", "revoked"};
 
+// It is added to the role of a token whose limits follow.
+constexpr uint8_t kLimited = 0x40;
+
 }  // namespace
+
+void Token::write(wire::Writer& writer) const {
+  writer.varint(static_cast<uint8_t>(role) | (is_limited() ? kLimited : 0));
+  writer.put(hash);
+  writer.put(created);
+  writer.put(standing);
+  if (is_limited()) writer.put(std::pair(sites, until));
+}
+
+Token Token::read(wire::Reader& reader) {
+  const auto role = reader.get<uint8_t>();
+  Token token{static_cast<Role>(role & ~kLimited), reader.get<Bytes>(), reader.get<int64_t>(),
+              reader.get<Standing>()};
+  if ((role & kLimited) == 0) return token;
+  token.sites = reader.get<std::vector<std::string>>();
+  token.until = reader.get<std::optional<int64_t>>();
+  return token;
+}
 
 std::string_view name_of(Role role) { return kRoles.at(static_cast<size_t>(role)); }
 

@@ -5,13 +5,15 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
-#include "base/types.h"
+#include "base/wire.h"
 
 namespace tidecp::access {
 
 inline constexpr size_t kMaxTokens = 10'000;
 inline constexpr size_t kMaxNameBytes = 64;
+inline constexpr size_t kMaxSites = 100;  // Of one token.
 
 enum class Role : uint8_t { kRead, kIngest, kAnalyst, kAdmin };
 
@@ -24,6 +26,16 @@ struct Token {
   Bytes hash;
   int64_t created = 0;  // In epoch seconds.
   Standing standing = Standing::kActive;
+
+  // A token has these two from protocol 8 on. One without is stored as before.
+  std::vector<std::string> sites;  // Ascending. If there are any, it is *bound* to them.
+  std::optional<int64_t> until;    // It expires then, in epoch seconds.
+
+  bool is_limited() const { return !sites.empty() || until; }
+  bool has_expired(int64_t now) const { return until && *until <= now; }
+
+  void write(wire::Writer& writer) const;
+  static Token read(wire::Reader& reader);
 };
 
 using Tokens = std::map<std::string, Token>;  // By name.

@@ -84,6 +84,10 @@ export async function getKnownGood() {
   return (await get("known-good")).json();
 }
 
+export async function getSensors() {
+  return (await get("sensors", { allow_stale: true })).json();
+}
+
 export async function getCluster() {
   return (await get("cluster")).json();
 }

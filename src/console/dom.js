@@ -70,6 +70,12 @@ export function showRows(parent, ...children) {
   if (usual) scrollBy(0, usual);
 }
 
+// For a list that has turned to another page. It does nothing while the top is in view.
+export function scrollToTopOf(element) {
+  const hidden = element.getBoundingClientRect().top - document.querySelector("header").offsetHeight;
+  if (hidden < 0) scrollBy(0, hidden);
+}
+
 export function card(title, note, ...children) {
   const heading = el("div", { class: "heading" }, el("h2", {}, title), el("span", {}, note));
   return el("section", { class: "card" }, heading, children);

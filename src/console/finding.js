@@ -2,6 +2,7 @@
 // outlasts the finding, for as long as the cluster's history has it.
 
 import { getJson, postCells, readAllFindings } from "./api.js";
+import { isBound, objectionToChanges } from "./caller.js";
 import { cellsCard } from "./cells.js";
 import { card, el, figures, show } from "./dom.js";
 import { findingsTable } from "./findings.js";
@@ -40,7 +41,7 @@ async function readCells(version, finding) {
   if (wide || finding.ended) query.to = finding.last_seen + 1;
   for (const [mode, name] of Object.entries(TOTALS)) {
     const isCut = finding[mode].length < finding.counts[name];
-    if (isCut && mode === wide) {
+    if ((isCut && mode === wide) || !finding[mode].length) {
       isOpen = true;
       continue;
     }
@@ -66,7 +67,7 @@ function statusOf({ ended, cause }) {
 
 function labelsCard(finding, mode) {
   const [listed, total] = [finding[mode].length, finding.counts[TOTALS[mode]]];
-  const note = listed < total ? `The first ${count(listed)} of ${count(total)}` : count(listed);
+  const note = listed < total ? `The first ${count(listed)} of ${count(total)}` : total === null ? "Some are left out" : count(listed);
   return card(modeTitle(mode), note, el("div", { class: "hosts" }, labels(mode, finding[mode], listed)));
 }
 
@@ -83,7 +84,7 @@ export function findingPage(refresh, id) {
     const campaign = others.filter((it) => it.id !== finding.id);
     const shownBy =
       component === null
-        ? "No component shows it"
+        ? !isBound() && "No component shows it"
         : el("span", { class: "labels" }, "Shown by", finding.components.map(componentLink));
     show(
       live,
@@ -91,8 +92,8 @@ export function findingPage(refresh, id) {
         ["Finding", `#${finding.id}`],
         ["Status", statusOf(finding)],
         ["Campaign", el("a", { href: `#/campaigns/${finding.id}` }, "Show it")],
-        ["Known good", knownGoodLink("Hide it", { finding: finding.id })],
-        ["Flows", count(finding.counts.flows)],
+        ["Known good", objectionToChanges() ? el("span", { class: "faint", title: objectionToChanges() }, "Hide it") : knownGoodLink("Hide it", { finding: finding.id })],
+        ["Flows", finding.counts.flows === null ? "Left out" : count(finding.counts.flows)],
         ["Last seen (UTC)", time(finding.last_seen)],
       ]),
       card(KINDS[finding.kind], shownBy, findingsTable([finding], cluster, false)),

@@ -1,14 +1,15 @@
 import { readJson } from "./api.js";
-import { caveat, choice, el, empty, figures, show, showRows, table } from "./dom.js";
+import { isBound } from "./caller.js";
+import { caveat, choice, el, empty, figures, scrollToTopOf, show, showRows, table } from "./dom.js";
 import { DIRECTIONS, KINDS, STATUSES, badge, count, labels, time } from "./format.js";
 import { knownGoodLink } from "./known_good.js";
 import { activityStrip, meter, timeAxis } from "./plots.js";
 
 export const PAGE = 100;
 
-// Hidden hosts may leave a distributed scan with no known targets.
+// Hidden hosts may leave a distributed scan with no known targets, and other sites' are left out.
 function targets(finding, mode, most) {
-  return finding[mode].length ? labels(mode, finding[mode], most) : el("span", { class: "faint" }, "Unknown");
+  return finding[mode].length ? labels(mode, finding[mode], most) : el("span", { class: "faint" }, finding.shared ? "Left out" : "Unknown");
 }
 
 export function findingsTable(findings, cluster, linked = true) {
@@ -19,7 +20,7 @@ export function findingsTable(findings, cluster, linked = true) {
   const row = (it) => [
     [badge(it.kind), it.looks_like && el("span", { class: "faint likeness" }, `Looks like a ${it.looks_like}`)],
     el("span", { class: "score" }, meter(it.score, it.kind), it.score.toFixed(2)),
-    labels("src", it.src, 1),
+    targets(it, "src", 1),
     targets(it, "dst", 1),
     targets(it, "port", 2),
     el("span", { class: "reason" }, it.reason, it.seen_before && el("span", { class: "faint" }, `Seen before, ${time(it.seen_before)}`)),
@@ -106,7 +107,7 @@ export function findingsPage(refresh) {
     const faults = [];
     const attempt = (query) =>
       readJson(version, "findings", query).catch((error) => {
-        if (error.status !== 400) throw error;
+        if (error.status !== 400 && !(error.status === 403 && isBound())) throw error;
         return { error: error.message };
       });
     let reply = await attempt({ ...Object.fromEntries(filters), limit: PAGE });
@@ -126,7 +127,11 @@ export function findingsPage(refresh) {
   }
 
   function pager({ offset, total, next }) {
-    const button = (text, to) => el("button", { onclick: () => set("offset", to) }, text);
+    const turnTo = (to) => {
+      set("offset", to);
+      scrollToTopOf(body);
+    };
+    const button = (text, to) => el("button", { onclick: () => turnTo(to) }, text);
     return el(
       "div",
       { class: "toolbar" },

@@ -1,6 +1,7 @@
 // Chooses the known-good entry that hides one finding, and as few others as it can.
 
 import { getJson, readAllFindings } from "./api.js";
+import { isBound } from "./caller.js";
 import { count } from "./format.js";
 
 // This keeps a request within the limit of a header.
@@ -10,8 +11,11 @@ const ALL_LABELS = 1024;
 // An entry names a beacon by its servers, and a scan by its sources.
 function entryFor({ kind, src, dst, port, counts }) {
   const ports = counts.ports === 1 && { port };
-  if (kind === "beacon") return { host: dst, ...(counts.sources === 1 && { peer: src }), ...ports };
-  return { host: src, ...(counts.destinations === 1 && { peer: dst }), ...ports };
+  const [host, peers, total] = kind === "beacon" ? [dst, src, counts.sources] : [src, dst, counts.destinations];
+  // A bound token's entry needs one end in its sites.
+  const site = isBound() && peers[0]?.split("@")[1];
+  const peer = total === 1 ? peers : site && [`::/0@${site}`];
+  return { host, ...(peer && { peer }), ...ports };
 }
 
 // The hosts of a finding whose entries, with this peer and port, would excuse some of its flows.

@@ -1,6 +1,7 @@
 // The list of traffic that findings leave out, for all analysts and on every node.
 
 import { getKnownGood, send } from "./api.js";
+import { objectionToChanges } from "./caller.js";
 import { card, caveat, el, empty, show, table } from "./dom.js";
 import { count, label, notSaved, time } from "./format.js";
 import { planToHide } from "./hiding.js";
@@ -23,6 +24,7 @@ const FIELDS = {
 
 export function knownGoodPage(refresh) {
   const given = fieldsOfPage();
+  const barred = objectionToChanges() ? { disabled: "", title: objectionToChanges() } : {};
   const fault = el("p", { class: "fault", role: "alert", hidden: "" });
   const list = el("div", { class: "entries" });
   const search = el("input", { name: "entry", type: "search", placeholder: "Search", "aria-label": "Search", oninput: refresh });
@@ -80,7 +82,7 @@ export function knownGoodPage(refresh) {
     el("span", { class: "reason" }, reason),
     until ? [ended && el("span", { class: "badge late" }, "Ended"), time(until)] : "No end",
     el("span", { class: "time" }, added && time(added), " ", author),
-    el("button", { onclick: (event) => remove(event, { host, peer, port }) }, "Remove"),
+    el("button", { ...barred, onclick: (event) => remove(event, { host, peer, port }) }, "Remove"),
   ];
 
   async function update(version) {
@@ -100,10 +102,10 @@ export function knownGoodPage(refresh) {
   const field = ([name, [title, placeholder]]) =>
     el("label", {}, title, el("input", { name, placeholder, value: given.get(name) ?? "", spellcheck: "false" }));
   const button = el("button", { class: "primary" }, "Hide");
-  const fields = el("fieldset", { class: "toolbar fields" }, Object.entries(FIELDS).map(field), button, total);
+  const fields = el("fieldset", { class: "toolbar fields", ...barred }, Object.entries(FIELDS).map(field), button, total);
   const form = el("form", { id: "known-good", onsubmit, oninput: showTotal }, fields);
   showTotal();
   const note = "Hides a host's scans and calls, and beacons to it, from the next survey on. A scan of it stays";
-  const element = el("div", {}, card("Hide for all analysts", note, fault, plan, form), card("Known good", search, list));
+  const element = el("div", {}, card("Hide for all analysts", note, fault, plan, barred.title && el("p", { class: "faint objection" }, barred.title), form), card("Known good", search, list));
   return { element, update, needsNoVersion: true };
 }

@@ -1,4 +1,5 @@
 import { getCells, getJson, readAllFindings, readJson } from "./api.js";
+import { isBound } from "./caller.js";
 import { cellsCard } from "./cells.js";
 import { NOISE_SHARE } from "./components.js";
 import { card, caveat, el, empty, show, table } from "./dom.js";
@@ -127,11 +128,11 @@ export function lookupPage(refresh, wanted) {
 
   async function update(version, cluster) {
     const isFlows = cluster.bin_seconds > 0;
-    const inModel = label !== null || !isFlows ? await modelCards(version, cluster, label ?? wanted, filter) : [];
+    const inModel = (label !== null || !isFlows) && !isBound() ? await modelCards(version, cluster, label ?? wanted, filter) : [];
     show(about, isFlows && host && !host.includes("/") && (await hostFigures(host)));
     show(results, isFlows && (await findingCards(version, cluster, filter)), inModel);
     if (!isFlows) return;
-    for (const part of [received, called, ...(host && label ? [cells] : [])]) part.update(version, cluster);
+    for (const part of [received, called, ...(host && label && !isBound() ? [cells] : [])]) part.update(version, cluster);
   }
 
   const parts = [received, called, cells].map((it) => it.element);

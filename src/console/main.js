@@ -4,6 +4,7 @@
 // `update(version, cluster)`. It calls `refresh` when the user has changed what it should show.
 
 import { forgetToken, getCaller, getCluster, getLatest, keepDraftsOf, useToken } from "./api.js";
+import { isBound, setCaller } from "./caller.js";
 import { campaignPage, campaignsPage, patternsPage } from "./campaigns.js";
 import { changesPage } from "./changes.js";
 import { componentPage, componentsPage } from "./components.js";
@@ -79,6 +80,7 @@ function say(text) {
 // Someone else may sign in next, so all that was shown or typed goes.
 function askForToken(cause) {
   caller = page = undefined;
+  setCaller(caller);
   main.replaceChildren();
   forgetHosts();
   signOut.hidden = true;
@@ -118,9 +120,11 @@ async function draw(current, version, cluster, stopwatch) {
 
 async function greet() {
   caller = await getCaller();
+  setCaller(caller);
+  document.querySelector("nav [data-page=components]").hidden = isBound();
   keepDraftsOf(caller.name);
   signOut.hidden = !caller.name;
-  signOut.title = `Signed in as ${caller.name}`;
+  signOut.title = `Signed in as ${caller.name}${isBound() ? `, for ${caller.sites.join(", ")}` : ""}`;
   route();
 }
 
@@ -145,7 +149,8 @@ async function update() {
     place = undefined;
   }
   showVersion(version, stopwatch);
-  if (version) say(cluster.certificate?.warning ?? "");
+  const refusal = cluster.refusing && `Batches are being refused: ${cluster.refusal}.`;
+  if (version || refusal) say([refusal, cluster.certificate?.warning].filter(Boolean).join(" "));
   else say("Nothing is published yet. Send flows with tidecp ingest or tidecp generate.");
 }
 
@@ -165,7 +170,8 @@ async function poll() {
     } catch (error) {
       const cause = error.status ? error.message : `this node does not answer (${error.message})`;
       const sentence = `${cause[0].toUpperCase()}${cause.slice(1)}.`;
-      if (error.status === 401 || error.status === 403) await askForToken(sentence);
+      const isBeyondSites = error.status === 403 && isBound() && caller?.role !== "ingest";
+      if ((error.status === 401 || error.status === 403) && !isBeyondSites) await askForToken(sentence);
       else say(sentence);
     }
     if (woken) continue;

@@ -1,5 +1,6 @@
-import { card, el, figures, show, table } from "./dom.js";
-import { badge, bytes, count } from "./format.js";
+import { getSensors } from "./api.js";
+import { card, el, empty, figures, show, table } from "./dom.js";
+import { badge, bytes, count, time } from "./format.js";
 import { meter } from "./plots.js";
 
 function balance(nodes, field) {
@@ -8,8 +9,28 @@ function balance(nodes, field) {
   return total ? ((Math.max(...loads) * loads.length) / total).toFixed(2) : "–";
 }
 
+const MOST_SENSORS = 500;
+
+// The silent ones come first, so that they are among those that are shown.
+async function sensorsCard() {
+  const { sensors, cause } = await getSensors().catch((error) => ({ cause: error.message }));
+  if (!sensors) return card("Sensors", "", empty(`They were not read: ${cause}.`));
+  const shown = sensors.toSorted((a, b) => b.silent - a.silent).slice(0, MOST_SENSORS);
+  const row = (it) => [
+    el("span", { class: "label" }, it.name),
+    el("span", { class: "reason" }, it.sites.join(", ")),
+    badge(it.silent ? "silent" : "sending"),
+    el("span", { class: "time" }, time(it.last_batch)),
+    it.entries === null ? "–" : count(it.entries),
+  ];
+  const silent = `${count(sensors.filter((it) => it.silent).length)} of ${count(sensors.length)} have been silent for 15 minutes`;
+  const note = shown.length < sensors.length ? `${silent}. These are the first ${MOST_SENSORS}` : silent;
+  const list = table(["Sensor", "Sites", "State", "Last batch (UTC)", ">Entries"], shown.map(row), shown.map((it) => `sensor ${it.name}`));
+  return el("div", { id: "sensors" }, card("Sensors", sensors.length ? note : "", sensors.length ? list : empty("No sensor has sent rows.")));
+}
+
 export function nodesPage() {
-  const element = el("div");
+  const [machines, feed] = [el("div"), el("div")];
 
   async function update(version, { nodes, leader }) {
     const most = Math.max(...nodes.map((node) => node.nonzeros));
@@ -26,7 +47,8 @@ export function nodesPage() {
     ];
     const titles = ["Id", "URL", "State", "Nonzeros", ">Tiles", ">Entries", ">Memory", ">Disk"];
     show(
-      element, figures([
+      machines,
+      figures([
         ["Nodes up", `${nodes.filter((node) => node.up).length} of ${nodes.length}`],
         ["Stored cells, max / mean", balance(nodes, "nonzeros")],
         ["Arriving entries, max / mean", balance(nodes, "entries_applied")],
@@ -38,7 +60,8 @@ export function nodesPage() {
         table([...titles, ">Sent to peers"], nodes.map(row)),
       ),
     );
+    show(feed, await sensorsCard());
   }
 
-  return { element, update, needsNoVersion: true };
+  return { element: el("div", {}, machines, feed), update, needsNoVersion: true };
 }

@@ -32,6 +32,7 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
   let firstVersion;
   let hours;
   let shown = 0;
+  const starts = new Map(); // The number of the first row after each `next`.
   let acceptsRough = false;
 
   // A result is kept for a minute. After that, it is made anew and read up to the same place.
@@ -40,8 +41,9 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
       return await postCells(version, "query", { ...body, limit, after });
     } catch (error) {
       if (error.status !== 410 || !after) throw error;
+      const start = starts.get(after);
       after = undefined;
-      for (let left = first + shown; left > 0; left -= MOST_ROWS) {
+      for (let left = start; left > 0; left -= MOST_ROWS) {
         after = (await postCells(version, "query", { ...body, limit: Math.min(left, MOST_ROWS), after })).next;
         if (!after) throw error;
       }
@@ -57,8 +59,9 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
       const byHour = { ...body, group_by: ["hour"], order_by: "labels", limit: MOST_ROWS };
       hours = reply.rows.length ? await postCells(version, "query", byHour) : null;
     }
-    first = after ? first + shown : 0;
+    first = after ? starts.get(after) : 0;
     shown = reply.rows.length;
+    starts.set(reply.next, first + shown);
     return reply;
   }
 

@@ -1,7 +1,7 @@
 // A part of a page whose answer takes work on many nodes. It is read once, and again only when asked
 // for, and the page does not wait for it.
 
-import { card, caveat, el, empty, show } from "./dom.js";
+import { card, caveat, el, empty, scrollToTopOf, show } from "./dom.js";
 import { count } from "./format.js";
 import { noteOnCells } from "./staleness.js";
 
@@ -25,19 +25,22 @@ export function readingCard(title, refresh, read, draw, explain) {
   const element = el("div", { class: "reading" }, fault, age, content);
   let wanted = {};
   let isReading = false;
+  let trail = []; // The `after` of each page up to the one that is shown.
 
   function want(after) {
     wanted = { after };
     refresh();
   }
 
-  const button = (text, after) => el("button", { onclick: () => want(after) }, text);
+  const button = (text, after) => el("button", { "data-key": text, onclick: () => want(after) }, text);
   element.addEventListener("again", () => want());
 
   function paint(reply, cluster) {
     const { body, buttons, below } = draw(reply, cluster, () => paint(reply, cluster));
-    const all = el("span", { class: "labels" }, button("Read again"), reply.next && button("Next", reply.next), buttons);
-    show(content, card(`${title}, read at version ${count(reply.age.version)}`, all, body), below);
+    const turns = () => [trail.length > 1 && button("Previous", trail.at(-2)), reply.next && button("Next", reply.next)];
+    const all = el("span", { class: "labels" }, button("Read again"), turns(), buttons);
+    const footer = turns().some(Boolean) && el("div", { class: "toolbar turns" }, turns());
+    show(content, card(`${title}, read at version ${count(reply.age.version)}`, all, body, footer), below);
     age.replaceChildren(noteOnCells(reply.age));
   }
 
@@ -49,7 +52,11 @@ export function readingCard(title, refresh, read, draw, explain) {
     try {
       const reply = await read(version, asked.after, cluster);
       if (!element.isConnected) return;
+      const hasTurned = trail.length > 0 && trail.at(-1) !== asked.after;
+      const seen = trail.indexOf(asked.after);
+      trail = [...(seen < 0 ? trail : trail.slice(0, seen)), asked.after];
       paint(reply, cluster);
+      if (hasTurned) scrollToTopOf(element);
       show(fault);
       if (wanted === asked) wanted = null;
       else refresh();

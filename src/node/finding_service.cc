@@ -36,6 +36,10 @@ FindingService::Events FindingService::events() {
   return {book->events(), sites};
 }
 
+Shared<findings::Book> FindingService::latest() {
+  return locked(env_, [&]() LOCKED { return ledger_.state().findings.book; });
+}
+
 findings::ByKind FindingService::news() {
   return locked(env_, [&]() LOCKED { return ledger_.state().findings.book->news(); });
 }

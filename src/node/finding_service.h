@@ -13,6 +13,7 @@ class FindingService final : public serve::FindingService {
       : env_(env), ledger_(ledger), readiness_(readiness) {}
 
   Events events() override;
+  Shared<findings::Book> latest() override;
   findings::ByKind news() override;
   Shared<findings::Triage> triage() override;
   Shared<findings::Triage> judge(const ledger::Judge& judge) override;

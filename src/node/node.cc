@@ -85,6 +85,7 @@ void Node::start() {
   copies_.start();
   backups_.start();
   networks_.start();
+  sites_.start();
 }
 
 // The leader gives up on a silent node first, so that its loss blames nobody else. A team's pings

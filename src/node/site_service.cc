@@ -1,6 +1,71 @@
 #include "node/site_service.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tidecp::node {
+namespace {
+
+constexpr Duration kStampInterval = 5s;
+
+}  // namespace
+
+void SiteService::start() {
+  env_.spawn([this]() LOCKED { stamp_forever(); });
+}
+
+// Records read no clock, so the leader dates the sensors' batches with one of its own.
+void SiteService::stamp_forever() {
+  for (;; env_.sleep(kStampInterval)) {
+    ledger_.wait_until(kNever, [&]() LOCKED {
+      return !ledger_.state().sensors.unstamped.empty() && ledger_.consensus().is_leader();
+    });
+    try {
+      ledger_.propose(ledger::StampSensors{env_.wall_seconds()});
+    } catch (const Error& error) {
+      spdlog::debug("could not date the sensors' batches: {}", error.what());
+    }
+  }
+}
+
+bool SiteService::claim(const ledger::ClaimSensor& claim) {
+  return locked(env_, [&]() LOCKED {
+    const ledger::State& state = ledger_.state();
+    const auto is_allowed = [&]() LOCKED {
+      const auto found = state.sensors.sensors.find(claim.sensor);
+      return claim.bound.empty() ||
+             (found != state.sensors.sensors.end() && found->second.is_within(claim.bound));
+    };
+    readiness_.await_arrival();
+    if (!is_allowed()) ledger_.confirm();
+    if (state.roster.protocol() >= kLevel8 && state.sensors.would_take(state, claim)) {
+      readiness_.await_intake();
+      ledger_.propose(claim);
+    }
+    return is_allowed();
+  });
+}
+
+SiteService::Sensors SiteService::sensors(std::span<const std::string> sites, bool confirm) {
+  return locked(env_, [&]() LOCKED {
+    if (confirm) {
+      readiness_.await_arrival();
+      ledger_.refuse_if_cut_off();
+      ledger_.confirm();
+    }
+    readiness_.insist_on_upgrade("lists of sensors", kLevel8);
+    const ledger::SensorBook& book = ledger_.state().sensors;
+    const auto is_wanted = [&](const std::string& it) {
+      return std::ranges::binary_search(sites, it);
+    };
+    Sensors found;
+    for (const auto& [name, it] : book.sensors) {
+      if (!sites.empty() && std::ranges::none_of(it.sites, is_wanted)) continue;
+      found.emplace_back(name, it);
+      if (book.unstamped.contains(name)) found.back().second.last_batch = env_.wall_seconds();
+    }
+    return found;
+  });
+}
 
 flows::Sites SiteService::enrol(const flows::Enrolment& wanted, const ledger::BatchId& id,
                                 std::optional<ledger::CursorMove> move) {

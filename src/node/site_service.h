@@ -11,11 +11,16 @@ class SiteService final : public serve::SiteService {
   SiteService(Env& env, ledger::Ledger& ledger, Readiness& readiness)
       : env_(env), ledger_(ledger), readiness_(readiness) {}
 
+  void start();
+
   flows::Sites enrol(const flows::Enrolment& wanted, const ledger::BatchId& id,
                      std::optional<ledger::CursorMove> move) override;
   bool is_resend(const ledger::BatchId& id) override;
+  bool claim(const ledger::ClaimSensor& claim) override;
+  Sensors sensors(std::span<const std::string> sites, bool confirm) override;
 
  private:
+  void stamp_forever() LOCKED;
   flows::Sites number(const flows::Enrolment& wanted, const ledger::BatchId& id,
                       std::optional<ledger::CursorMove> move);
 

@@ -71,6 +71,8 @@ Caller Access::holder_of(std::string_view secret, bool is_write) const {
   const bool matches =
       found != known.named->end() && is_token(access::hash_of(secret), found->second.hash);
   if (matches && found->second.standing == kRevoked) throw Rejection(401, "the token was revoked");
+  if (matches && found->second.has_expired(time(nullptr)))
+    throw Rejection(401, "the token has expired");
   const bool is_active = matches && found->second.standing == kActive;
   if (known.age > (is_active && !is_write ? kTrustForReads : kTrustForWrites)) {
     throw Rejection(503, "this node is out of touch with its cluster, and cannot check that token");
@@ -81,7 +83,7 @@ Caller Access::holder_of(std::string_view secret, bool is_write) const {
                     "the token is suspended, since the cluster was resumed or restored: an admin "
                     "must run `tidecp tokens reinstate`");
   }
-  return {*name, found->second.role};
+  return {*name, found->second.role, found->second.sites, found->second.until};
 }
 
 void Access::refuse_other_sites(const Exchange& exchange) const {

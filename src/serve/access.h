@@ -17,6 +17,11 @@ struct Caller {
 
   std::string name;  // A token's, or its file's. It is empty if no token was needed.
   access::Role role = access::Role::kAdmin;
+  std::vector<std::string> sites;  // As in access::Token.
+  std::optional<int64_t> until;
+
+  // A reply to such a caller is for its sites alone, and must never be given to another.
+  bool is_bound() const { return !sites.empty(); }
 
   // Whether it has the files that the nodes themselves run with, or needs none.
   bool is_operator() const { return name.empty() || name == kOperator; }

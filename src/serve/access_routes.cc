@@ -2,6 +2,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "base/error.h"
+#include "serve/documents.h"
 #include "serve/routes.h"
 
 namespace tidecp::serve {
@@ -10,11 +11,33 @@ namespace {
 constexpr uint64_t kMaxAuditLines = 1000;
 constexpr uint64_t kMaxAuditBytes = uint64_t{2} << 20;
 
+json::object with_limits(json::object document, const Names& sites, std::optional<int64_t> until) {
+  if (!sites.empty()) document["sites"] = json::value_from(sites);
+  if (until) document["until"] = *until;
+  return document;
+}
+
 json::object document_of(const std::string& name, const access::Token& token) {
-  return {{"name", name},
-          {"role", access::name_of(token.role)},
-          {"state", access::name_of(token.standing)},
-          {"created", token.created}};
+  const bool has_expired =
+      token.standing != access::Standing::kRevoked && token.has_expired(time(nullptr));
+  return with_limits({{"name", name},
+                      {"role", access::name_of(token.role)},
+                      {"state", has_expired ? "expired" : access::name_of(token.standing)},
+                      {"created", token.created}},
+                     token.sites, token.until);
+}
+
+void read_limits(const Call& call, access::Token& token) {
+  token.sites = call.list("site");
+  std::ranges::for_each(token.sites, flows::check_site_name);
+  findings::make_distinct(token.sites);
+  if (call.text("site") && token.sites.empty()) throw Error(Code::kInvalid, "site names no site");
+  if (token.sites.size() > access::kMaxSites)
+    throw Error(Code::kInvalid, "a token is bound to at most {} sites", access::kMaxSites);
+  if (!token.sites.empty() && token.role == access::Role::kAdmin)
+    throw Error(Code::kInvalid, "an admin cannot be bound to sites");
+  if (const auto until = call.text("until")) token.until = parse_end(*until, token.created);
+  if (token.has_expired(token.created)) throw Error(Code::kInvalid, "until has passed");
 }
 
 json::array list_of(const access::Tokens& tokens) {
@@ -31,8 +54,9 @@ void add_token(const Services& services, bool has_credentials, Call& call) {
   const std::string name = *call.text("name");
   access::check_name(name);
   const std::string secret = access::new_secret(name);
-  const access::Token token{access::role_named(call.text("role").value_or("")),
-                            call.text("sha256").value_or(access::hash_of(secret)), time(nullptr)};
+  access::Token token{access::role_named(call.text("role").value_or("")),
+                      call.text("sha256").value_or(access::hash_of(secret)), time(nullptr)};
+  read_limits(call, token);
   if (token.hash.size() != 64 || token.hash.find_first_not_of("0123456789abcdef") != Bytes::npos)
     throw Error(Code::kInvalid, "sha256 must be 64 hexadecimal digits, in lower case");
   if (!has_credentials) {
@@ -44,7 +68,9 @@ void add_token(const Services& services, bool has_credentials, Call& call) {
     throw Error(Code::kConflict, "a cluster holds at most {} tokens: revoke some",
                 access::kMaxTokens);
   }
-  if (stored->second.hash != token.hash || stored->second.role != token.role)
+  if (stored->second.hash != token.hash || stored->second.role != token.role ||
+      stored->second.sites != token.sites ||
+      stored->second.until.has_value() != token.until.has_value())
     throw Error(Code::kConflict, "there is a token named {}: revoke it first", name);
   json::object document = document_of(name, stored->second);
   if (!call.text("sha256")) document["token"] = secret;
@@ -59,6 +85,12 @@ void change_token(const Services& services, Call& call) {
   const auto [named, unconfirmed] = services.access.change_tokens(Change{name});
   call.reply(
       json::object{{"tokens", list_of(*named)}, {"unconfirmed", json::value_from(unconfirmed)}});
+}
+
+void get_caller(Call& call) {
+  const Caller& it = call.caller();
+  call.reply(
+      with_limits({{"name", it.name}, {"role", access::name_of(it.role)}}, it.sites, it.until));
 }
 
 void get_audit(const Services& services, Call& call) {
@@ -85,18 +117,15 @@ Routes access_routes(const Services& services, bool has_credentials) {
   return {
       {"GET", "/v1/tokens", no_arguments(), Audience::kAdmin,
        std::bind_front(list_tokens, services)},
-      {"POST", "/v1/tokens/{name}", taking({{"role"}, {"sha256"}}), Audience::kAdmin,
+      {"POST", "/v1/tokens/{name}",
+       taking({{"role"}, {"sha256"}, {"site", Argument::kList}, {"until"}}), Audience::kAdmin,
        std::bind_front(add_token, services, has_credentials)},
       {"DELETE", "/v1/tokens/{name}", no_arguments(), Audience::kAdmin,
        std::bind_front(change_token<ledger::Revoke>, services)},
       {"POST", "/v1/reinstate-tokens", taking({{"name"}}), Audience::kAdmin,
        std::bind_front(change_token<ledger::Reinstate>, services)},
-      open_in_trial({"GET", "/v1/whoami", no_arguments(), Audience::kAnyToken,
-                     [](Call& call) {
-                       call.reply(json::object{{"name", call.caller().name},
-                                               {"role", access::name_of(call.caller().role)}});
-                     },
-                     Work::kStatus}),
+      open_in_trial(narrowed(
+          {"GET", "/v1/whoami", no_arguments(), Audience::kAnyToken, get_caller, Work::kStatus})),
       {"GET", "/v1/audit", taking({{"after"}, {"from"}, {"to"}, {"who"}, {"limit"}}),
        Audience::kAdmin, std::bind_front(get_audit, services), Work::kList},
   };

@@ -10,6 +10,7 @@
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/routes.h"
+#include "serve/sensor_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -123,6 +124,8 @@ void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call&
   insist_on_epoch(services, call, producer);
   Budget::Lease entry_memory(memory);
   auto [entries, form, sites] = read_entries(services, call, memory.capacity(), entry_memory);
+  const Names named = sites.names.empty() ? Names{call.text("site").value_or("")} : sites.names;
+  claim_batch(services, call.caller(), producer, named, entries);
   place_at_sites(services, call, {producer, seq}, move, sites, entries);
   std::optional former = place_at_site(services, call, {producer, seq}, move, entries);
   const auto put = [&](tensor::Entries placed) {
@@ -136,8 +139,7 @@ void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call&
     if (!former || error.code() != Code::kConflict) throw;
     ack = put(*std::move(former));
   }
-  if (sites.names.empty()) sites.names = {call.text("site").value_or("")};
-  for (const std::string& site : sites.names) {
+  for (const std::string& site : named) {
     if (ack.entries > 0) sensors.note(producer, site, time(nullptr));
   }
   call.reply(json::object{{"producer", producer},
@@ -154,7 +156,9 @@ void get_producer(const Services& services, Call& call) {
   Coverage::mapped_type admitted;
   json::array receipts;
   const bool wants_receipts = !call.text("receipts") || call.flag("receipts");
-  for (const ledger::Account& account : services.batches.receipts(producer)) {
+  std::vector<ledger::Account> accounts = services.batches.receipts(producer);
+  if (!OwnProducers(services, call.caller()).has(producer)) accounts.clear();
+  for (const ledger::Account& account : accounts) {
     if (!admitted.empty() && admitted.back().second + 1 == account.first) {
       admitted.back().second = account.last;
     } else {
@@ -172,9 +176,25 @@ void get_producer(const Services& services, Call& call) {
 }
 
 void list_producers(const Services& services, Call& call) {
-  const std::vector<std::string> names =
-      services.batches.producers(call.text("prefix").value_or(""));
+  std::vector<std::string> names = services.batches.producers(call.text("prefix").value_or(""));
+  const OwnProducers own(services, call.caller());
+  std::erase_if(names, [&](const std::string& it) { return !own.has(it); });
   call.reply(json::object{{"producers", json::array(names.begin(), names.end())}});
+}
+
+// A page's `next` holds a producer's name, so one for a bound caller ends only at its own.
+ledger::CursorPage cursors_of(const Services& services, const Caller& caller,
+                              ledger::CursorQuery query) {
+  ledger::CursorPage page = services.batches.cursors(query);
+  if (!caller.is_bound()) return page;
+  for (const OwnProducers own(services, caller);;) {
+    std::erase_if(page.items, [&](const auto& it) { return !own.has(it.producer); });
+    if (page.next.empty() || own.has(query.producer_in(page.next))) return page;
+    query.after = page.next;
+    ledger::CursorPage more = services.batches.cursors(query);
+    std::ranges::move(more.items, std::back_inserter(page.items));
+    page.next = more.next;
+  }
 }
 
 void list_cursors(const Services& services, Call& call) {
@@ -185,7 +205,7 @@ void list_cursors(const Services& services, Call& call) {
   if (!absl::WebSafeBase64Unescape(call.text("after").value_or(""), &query.after)) {
     throw Error(Code::kInvalid, "after must be the next of an earlier reply");
   }
-  const ledger::CursorPage page = services.batches.cursors(query);
+  const ledger::CursorPage page = cursors_of(services, call.caller(), query);
   json::array cursors;
   for (const auto& [producer, cursor, next_seq] : page.items) {
     cursors.push_back(
@@ -207,18 +227,22 @@ void list_cursors(const Services& services, Call& call) {
 Routes batch_routes(const Services& services, Sensors& sensors, size_t entry_bytes) {
   auto memory = std::make_shared<Budget>("batches", entry_bytes, kPatience);
   return {
-      {"PUT", "/v1/batches/{producer}/{seq}",
-       taking({{"site"}, {"unsure"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}}),
-       Audience::kCollector,
-       [services, &sensors, memory](Call& call) { put_batch(services, sensors, *memory, call); },
-       Work::kBatch, std::bind_front(check_memory, services)},
-      {"GET", "/v1/cursors",
-       taking({{"prefix", Argument::kValueOrNone}, {"from"}, {"to"}, {"since"}, {"after"}}),
-       Audience::kAnyToken, std::bind_front(list_cursors, services)},
-      {"GET", "/v1/producers", taking({{"prefix", Argument::kValueOrNone}}), Audience::kAnyToken,
-       std::bind_front(list_producers, services)},
-      {"GET", "/v1/producers/{producer}", taking({{"receipts"}}), Audience::kAnyToken,
-       std::bind_front(get_producer, services)},
+      narrowed(
+          {"PUT", "/v1/batches/{producer}/{seq}",
+           taking({{"site"}, {"unsure"}, {"cursor"}, {"previous"}, {"time"}, {"keep"}, {"epoch"}}),
+           Audience::kCollector,
+           [services, &sensors, memory](Call& call) {
+             put_batch(services, sensors, *memory, call);
+           },
+           Work::kBatch, std::bind_front(check_memory, services)}),
+      narrowed(
+          {"GET", "/v1/cursors",
+           taking({{"prefix", Argument::kValueOrNone}, {"from"}, {"to"}, {"since"}, {"after"}}),
+           Audience::kAnyToken, std::bind_front(list_cursors, services)}),
+      narrowed({"GET", "/v1/producers", taking({{"prefix", Argument::kValueOrNone}}),
+                Audience::kAnyToken, std::bind_front(list_producers, services)}),
+      narrowed({"GET", "/v1/producers/{producer}", taking({{"receipts"}}), Audience::kAnyToken,
+                std::bind_front(get_producer, services)}),
   };
 }
 

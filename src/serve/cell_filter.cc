@@ -5,6 +5,7 @@
 #include "flows/field.h"
 #include "flows/number.h"
 #include "flows/timestamp.h"
+#include "serve/site_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -103,7 +104,7 @@ tensor::Times CellFilter::times_at(const VersionInfo& info) const {
   return times;
 }
 
-query::Query CellFilter::at(const View& view, NetworkService& networks,
+query::Query CellFilter::at(const View& view, const Caller& caller, NetworkService& networks,
                             std::vector<uint8_t> group_by) const {
   query::Query query{.times = times_at(view.info()), .group_by = std::move(group_by)};
   for (int mode = 0; mode < kMaxModes; ++mode) {
@@ -111,10 +112,16 @@ query::Query CellFilter::at(const View& view, NetworkService& networks,
     if (!networks_[mode].empty())
       query.keys[mode].emplace(view.notation().sites().keys_of(networks_[mode]));
   }
-  const EndFilter::Sets sets = ends_.sets(networks, view.notation().sites());
+  const EndFilter::Sets sets = ends_.sets(caller, networks, view.notation().sites());
   for (const HostSet& set : sets.at_either) query.ends.sets.emplace_back(set->ranges());
   if (sets.sources) query.narrow(flows::kSrc, flows::KeyRanges(sets.sources->ranges()));
   if (sets.destinations) query.narrow(flows::kDst, flows::KeyRanges(sets.destinations->ranges()));
+  if (const auto scope = SiteScope::of(caller, networks, view.notation().sites())) {
+    if (!view.notation().schema().is_flows())
+      throw Rejection(403, "this tensor is not of flows, so no cell is of the token's sites");
+    query.ends.sets.emplace_back(scope->own().ranges());
+    for (const int mode : {flows::kSrc, flows::kDst}) query.narrow(mode, scope->peers());
+  }
   return query;
 }
 

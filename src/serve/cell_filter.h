@@ -18,7 +18,9 @@ class CellFilter {
 
   CellFilter(const Body& body, const flows::Schema& schema);  // Throws kInvalid.
 
-  query::Query at(const View& view, NetworkService& networks, std::vector<uint8_t> group_by) const;
+  // It keeps a bound caller to its sites.
+  query::Query at(const View& view, const Caller& caller, NetworkService& networks,
+                  std::vector<uint8_t> group_by) const;
 
   // The fields of a reply that say which times were read, with a warning if some are not stored, or
   // if hosts may be missing.

@@ -4,8 +4,9 @@
 
 #include <set>
 
+#include "serve/access.h"
 #include "serve/body.h"
-#include "serve/view.h"
+#include "serve/services.h"
 #include "tensor/times.h"
 
 namespace tidecp::serve {
@@ -14,8 +15,9 @@ namespace tidecp::serve {
 std::optional<std::set<uint64_t>> wanted_findings(const Body& body, const flows::Schema& schema);
 
 // With no ids, those that the view lists, and the expired ones if the times reach into the history.
-// Throws kNotFound.
-std::vector<const findings::Packed*> findings_of(const View& view, std::set<uint64_t> ids,
+// A bound caller has only those that it sees. Throws kNotFound.
+std::vector<const findings::Packed*> findings_of(const Services& services, const Caller& caller,
+                                                 const View& view, std::set<uint64_t> ids,
                                                  tensor::Times times);
 
 }  // namespace tidecp::serve

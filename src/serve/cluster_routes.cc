@@ -149,8 +149,9 @@ void get_readiness(const Services& services, Call& call) {
 
 Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry) {
   return {
-      open_in_trial({"GET", "/v1/cluster", no_arguments(), Audience::kAnyToken,
-                     std::bind_front(get_cluster, services, certificate_expiry), Work::kStatus}),
+      open_in_trial(
+          narrowed({"GET", "/v1/cluster", no_arguments(), Audience::kAnyToken,
+                    std::bind_front(get_cluster, services, certificate_expiry), Work::kStatus})),
       open_in_trial({"POST", "/v1/cluster/init", no_arguments(), Audience::kAdmin,
                      std::bind_front(found, services)}),
       open_in_trial({"POST", "/v1/cluster/resume", taking({{"only_copies"}}), Audience::kAdmin,

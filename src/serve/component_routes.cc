@@ -10,6 +10,7 @@
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/routes.h"
+#include "serve/site_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -193,6 +194,27 @@ void get_cells_at_labels(const Services& services, Call& call) {
              json::object{{"version", counted->info().version}, {"cells", std::move(list)}});
 }
 
+// At least so many of the cells after those keys that a token may see, unless there are fewer.
+Cells cells_seen(const SiteScope& scope, const View& view,
+                 const std::vector<std::vector<Key>>& among, size_t least, std::vector<Key> after) {
+  if (!scope.own().contains(among[flows::kSrc].front()))
+    throw Rejection(403,
+                    "that host is not of this token's sites: query its cells with them instead");
+  Cells seen;
+  for (size_t asked = least; seen.list.size() < least; asked = kMaxCells) {
+    const Cells page = view.cells(among, asked, after);
+    if (seen.view && seen.view->info().version != page.view->info().version)
+      throw Error(Code::kUnavailable, "a version came out while the cells were read");
+    seen.view = page.view;
+    for (const Cell& it : page.list) {
+      if (scope.sees_cell(it.keys[flows::kSrc], it.keys[flows::kDst])) seen.list.push_back(it);
+    }
+    if (page.list.size() < asked) break;
+    after = page.list.back().keys;
+  }
+  return seen;
+}
+
 // A page ends at a cell and not at a number, so cells that come meanwhile shift nothing.
 void get_cells_of_host(const Services& services, Call& call) {
   const size_t limit = call.integer("limit", 1, kMaxCells).value_or(100);
@@ -211,7 +233,9 @@ void get_cells_of_host(const Services& services, Call& call) {
     for (int mode = 1; mode < schema.modes(); ++mode)
       after.push_back(notation.parse(mode, last[mode - 1]));
   }
-  const auto [counted, cells] = view->cells(among, limit + 1, after);
+  const auto scope = SiteScope::of(call.caller(), services.networks, notation.sites());
+  const auto [counted, cells] = scope ? cells_seen(*scope, *view, among, limit + 1, after)
+                                      : view->cells(among, limit + 1, after);
   json::array list;
   for (const Cell& cell : cells | std::views::take(limit))
     list.push_back(cell_json(*counted, settings, cell));
@@ -309,13 +333,13 @@ Routes component_routes(const Services& services) {
       {"GET", "/v1/versions/{version}/cells",
        of_a_read({{kEachMode, Argument::kListOrNone}, {"top"}}), Audience::kReader,
        std::bind_front(get_cells_at_labels, services), Work::kDrillDown},
-      {"GET", "/v1/hosts/{address}/cells",
-       of_a_read({{"dst", Argument::kList},
-                  {"port", Argument::kList},
-                  {"hour", Argument::kList},
-                  {"limit"},
-                  {"after", Argument::kValueOrNone}}),
-       Audience::kReader, std::bind_front(get_cells_of_host, services), Work::kDrillDown},
+      narrowed({"GET", "/v1/hosts/{address}/cells",
+                of_a_read({{"dst", Argument::kList},
+                           {"port", Argument::kList},
+                           {"hour", Argument::kList},
+                           {"limit"},
+                           {"after", Argument::kValueOrNone}}),
+                Audience::kReader, std::bind_front(get_cells_of_host, services), Work::kDrillDown}),
       {"GET", "/v1/versions/{version}/lookup/{label}", of_a_read(), Audience::kReader,
        std::bind_front(look_up, services)},
   };

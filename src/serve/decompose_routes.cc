@@ -57,11 +57,11 @@ void post_decompose(const Services& services, Call& call) {
   std::iota(modes.begin(), modes.end(), 0);
 
   const auto plan = [&](const View& view) {
-    query::Query query = filter.at(view, services.networks, modes);
+    query::Query query = filter.at(view, call.caller(), services.networks, modes);
     if (!wanted) return query;
-    chosen =
-        decompose::cells_of(findings_of(view, *wanted, query.times), query.times,
-                            view.info().window_start.value_or(Key()), services.queries.policy());
+    chosen = decompose::cells_of(findings_of(services, call.caller(), view, *wanted, query.times),
+                                 query.times, view.info().window_start.value_or(Key()),
+                                 services.queries.policy());
     query::keep_to(std::move(chosen.boxes), settings.schema.modes(), query);
     return query;
   };
@@ -84,8 +84,8 @@ void post_decompose(const Services& services, Call& call) {
 }  // namespace
 
 Routes decompose_routes(const Services& services) {
-  return {{"POST", "/v1/decompose", CellFilter::with({"findings", "rank", "top"}),
-           Audience::kReader, std::bind_front(post_decompose, services), Work::kQuery}};
+  return {narrowed({"POST", "/v1/decompose", CellFilter::with({"findings", "rank", "top"}),
+                    Audience::kReader, std::bind_front(post_decompose, services), Work::kQuery})};
 }
 
 }  // namespace tidecp::serve

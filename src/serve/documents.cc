@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "flows/timestamp.h"
 #include "serve/limits.h"
 
 namespace tidecp::serve {
@@ -42,6 +43,18 @@ int mode_of(const Call& call, const flows::Schema& schema) {
   if (const std::optional<int> mode = schema.mode_named(name)) return *mode;
   throw Error(Code::kNotFound, "there is no mode '{:.40}', only {}", name,
               fmt::join(schema.mode_names(), ", "));
+}
+
+uint64_t parse_end(std::string_view text, uint64_t now) {
+  std::optional<uint64_t> end = flows::parse_timestamp(text);
+  if (const auto span = flows::parse_span(text)) end = now + *span;
+  if (!end || *end > flows::kMaxTimestamp) {
+    throw Error(Code::kInvalid,
+                "until must be epoch seconds, a time such as 2030-01-31T08:00Z, or a span such as "
+                "36h or 7d, not {}",
+                flows::excerpt(text));
+  }
+  return *end;
 }
 
 size_t column_of(const VersionInfo& info, uint64_t component_id) {

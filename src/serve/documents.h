@@ -18,6 +18,9 @@ std::string name_of(const Call& call, const std::string& argument);
 // The mode that the argument `mode` names. Throws kNotFound.
 int mode_of(const Call& call, const flows::Schema& schema);
 
+// A time, or so many hours or days from now, as in "36h" and "7d". Throws kInvalid.
+uint64_t parse_end(std::string_view text, uint64_t now);
+
 // Throws kNotFound.
 size_t column_of(const VersionInfo& info, uint64_t component_id);
 

@@ -1,5 +1,7 @@
 #include "serve/end_filter.h"
 
+#include "serve/site_scope.h"
+
 namespace tidecp::serve {
 namespace {
 
@@ -41,12 +43,14 @@ EndFilter::EndFilter(Names sites, const Names& tags, const std::optional<std::st
   }
 }
 
-EndFilter::Sets EndFilter::sets(NetworkService& networks, const flows::Sites& sites) const {
+EndFilter::Sets EndFilter::sets(const Caller& caller, NetworkService& networks,
+                                const flows::Sites& sites) const {
   if (empty()) return {};
+  for (const std::string& site : sites_) insist_on_site(caller, site);
   const HostSets hosts = networks.host_sets(sites);
   Sets sets;
   if (!sites_.empty()) sets.at_either.push_back(hosts.of_sites(sites_));
-  if (!tags_.empty()) sets.at_either.push_back(hosts.tagged(tags_));
+  if (!tags_.empty()) sets.at_either.push_back(hosts.tagged(tags_, caller.sites));
   if (direction_) {
     sets.sources = hosts.side(direction_->is_from_inside);
     sets.destinations = hosts.side(direction_->is_to_inside);

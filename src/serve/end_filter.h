@@ -25,7 +25,8 @@ class EndFilter {
   bool empty() const { return sites_.empty() && tags_.empty() && !direction_; }
 
   // Throws kUnavailable if it needs the table of networks, and this node has not read that.
-  Sets sets(NetworkService& networks, const flows::Sites& sites) const;
+  // Throws a Rejection of 403 for a site to which the caller is not bound.
+  Sets sets(const Caller& caller, NetworkService& networks, const flows::Sites& sites) const;
 
  private:
   struct Direction {

@@ -72,7 +72,7 @@ uint64_t visit_matches(const findings::Events& events, const FindingFilter& filt
       return is_hidden || visit(event, Match::kPlain);
     }
     if (passes) return visit(event, Match::kFirst);
-    return past == Past::kFailed || visit(event, Match::kUnknown);
+    return past == Past::kFailed || !filter.is_seen(finding) || visit(event, Match::kUnknown);
   });
   return after;
 }

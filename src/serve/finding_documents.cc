@@ -2,6 +2,7 @@
 
 #include "findings/policy.h"
 #include "findings/reach.h"
+#include "serve/finding_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -15,16 +16,18 @@ constexpr size_t kNamedHosts = 3;
 
 // The lists that lack some of a finding's labels.
 json::array cut_lists(const ShownFinding& shown, size_t top) {
-  const auto& [finding, unknown] = shown;
+  const auto& [finding, case_key, unknown, is_shared, uncounted] = shown;
   const auto lacks = [&](const std::vector<Key>& list, uint64_t count, bool is_unknown) {
     return is_unknown || std::min(top, list.size()) < count;
   };
   const bool of_ports = scans_ports(finding);
   json::array names;
-  if (lacks(finding.src, finding.sources, false)) names.emplace_back("src");
-  if (lacks(finding.dst, finding.destinations, unknown.targets && !of_ports))
+  if (lacks(finding.src, finding.sources, uncounted.sources)) names.emplace_back("src");
+  if (lacks(finding.dst, finding.destinations,
+            (unknown.targets && !of_ports) || uncounted.destinations))
     names.emplace_back("dst");
-  if (lacks(finding.port, finding.ports, unknown.targets && of_ports)) names.emplace_back("port");
+  if (lacks(finding.port, finding.ports, (unknown.targets && of_ports) || uncounted.ports))
+    names.emplace_back("port");
   if (finding.first_seen < finding.hours.front()) names.emplace_back("hours");
   return names;
 }
@@ -39,7 +42,9 @@ bool filters_are_exact(const Finding& finding) {
 // Takes what would still count the hidden hosts out of a finding's document, or out of its growth.
 void drop_unknown(json::object& item, const ShownFinding& shown) {
   json::object& counts = item.at("counts").as_object();
-  if (shown.unknown.sources) counts["sources"] = nullptr;
+  if (shown.unknown.sources || shown.uncounted.sources) counts["sources"] = nullptr;
+  if (shown.uncounted.destinations) counts["destinations"] = nullptr;
+  if (shown.uncounted.ports) counts["ports"] = nullptr;
   if (!shown.unknown.targets) return;
   const bool of_ports = scans_ports(shown.finding);
   counts[of_ports ? "ports" : "destinations"] = nullptr;
@@ -118,8 +123,11 @@ json::object FindingWriter::listed(const ShownFinding& shown) const {
   add_names(item, finding.src, finding.dst);
   if (shown.unknown.flows) {
     item["counts"].at("flows") = nullptr;
-    item["reason"] = "There was no room for its figures without the hidden hosts.";
+    item["reason"] = shown.is_shared
+                         ? "It has hosts of others too, so its figures are left out."
+                         : "There was no room for its figures without the hidden hosts.";
   }
+  if (shown.is_shared) item["shared"] = true;
   if (finding.looks_like != findings::Likeness::kNone)
     item["looks_like"] = name_of(finding.looks_like);
   if (version == nullptr || version->is_of_level6)
@@ -128,7 +136,9 @@ json::object FindingWriter::listed(const ShownFinding& shown) const {
     item["cut"] = cut_lists(shown, top);
     item["filters_exact"] = filters_are_exact(finding);
   }
-  if (triage != nullptr) add_case(item, triage->of(case_key(finding.subject(), finding.id)));
+  if (triage == nullptr) return item;
+  const findings::Case& stored = triage->of(shown.case_key);
+  scope != nullptr ? add_case(item, scope->case_of(stored, shown)) : add_case(item, stored);
   return item;
 }
 
@@ -155,6 +165,12 @@ json::object FindingWriter::event(const findings::Event& event, const ShownFindi
                                                        {"destinations", growth.dst.count},
                                                        {"ports", growth.port.count}}}};
     drop_unknown(item["new"].as_object(), shown);
+    for (const auto& [name, mode] : {std::pair("sources", &growth.src),
+                                     {"destinations", &growth.dst},
+                                     {"ports", &growth.port}}) {
+      if (shown.is_shared && mode->count > mode->first.size())
+        item["new"].at("counts").at(name) = nullptr;
+    }
     add_names(item["new"].as_object(), growth.src.first, growth.dst.first);
   }
   if (event.type == Event::Type::kEnded) item["cause"] = name_of(event.cause);

@@ -11,10 +11,25 @@
 
 namespace tidecp::serve {
 
-// A finding less the hidden hosts.
+class FindingScope;
+
+// A finding less the hidden hosts, and less those that a bound token may not see.
 struct ShownFinding {
+  struct Uncounted {
+    bool sources = false;
+    bool destinations = false;
+    bool ports = false;
+  };
+
+  static ShownFinding whole(const findings::Packed& it) {
+    return {it.unpack(), findings::case_key(it)};
+  }
+
   findings::Finding finding;
+  findings::Subject case_key;  // To leave hosts out may change its subject.
   findings::Unknowns unknown;
+  bool is_shared = false;  // It has, or has had, hosts that the token may not see.
+  Uncounted uncounted;     // The lists of such a one that may lack some of the token's own.
 };
 
 // Writes the findings of one reply.
@@ -26,6 +41,7 @@ struct FindingWriter {
   const VersionInfo* version = nullptr;
   const findings::Triage* triage = nullptr;  // An event has none either.
   Shared<networks::Table> networks;          // It names the hosts.
+  const FindingScope* scope = nullptr;       // That of a bound token.
 
   json::object listed(const ShownFinding& shown) const;
   json::object in_history(const findings::Revision& revision, const ShownFinding& shown) const;

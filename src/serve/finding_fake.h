@@ -8,6 +8,7 @@ namespace tidecp::serve {
 class FakeFindings final : public FindingService {
  public:
   Events events() override { return {}; }
+  Shared<findings::Book> latest() override { return {}; }
   findings::ByKind news() override { return {}; }
   Shared<findings::Triage> triage() override { return {}; }
   Shared<findings::Triage> judge(const ledger::Judge& /*judge*/) override { return {}; }

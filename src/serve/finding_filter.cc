@@ -48,10 +48,16 @@ struct Ends {
   static bool meet(const Networks& own, const Networks& hosts) {
     return std::ranges::any_of(own.ranges(), [&](auto range) { return hosts.meets(range); });
   }
-  bool has_source_among(const Networks& hosts) const { return meet(sources, hosts); }
-  bool has_destination_among(const Networks& hosts) const { return meet(destinations, hosts); }
   bool names_any(const Networks& hosts) const {
-    return has_source_among(hosts) || has_destination_among(hosts);
+    return meet(sources, hosts) || meet(destinations, hosts);
+  }
+
+  // These give the direction, which stays as it was if all hosts of an end are left out.
+  bool has_source_among(const Networks& hosts) const {
+    return sources.empty() || meet(sources, hosts);
+  }
+  bool has_destination_among(const Networks& hosts) const {
+    return destinations.empty() || meet(destinations, hosts);
   }
 
   Networks sources;
@@ -96,9 +102,12 @@ FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
 }
 
 FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
-                             Shared<findings::Triage> triage, NetworkService& networks)
+                             Shared<findings::Triage> triage, const Services& services)
     : FindingFilter(call, sites, std::move(triage)) {
-  sets_ = ends_.sets(networks, sites);
+  scope_ = FindingScope::of(services, call.caller(), sites);
+  if (scope_ && call.text("component"))
+    throw Rejection(403, "components are of all sites, and the token is bound to some");
+  sets_ = ends_.sets(call.caller(), services.networks, sites);
   if (HostSet hosts = hosts_of(call, sites)) sets_.at_either.push_back(std::move(hosts));
 }
 
@@ -112,7 +121,7 @@ bool FindingFilter::has_hosts(const Any& finding) const {
 bool FindingFilter::has_case(const Packed& finding) const {
   if (statuses_.empty() && !owner_) return true;
   const findings::Case& it = triage_->of(case_key(finding));
-  return (!owner_ || owner_ == it.owner) &&
+  return (!owner_ || scope_ || owner_ == it.owner) &&
          (statuses_.empty() || std::ranges::count(statuses_, it.status) > 0);
 }
 
@@ -134,39 +143,61 @@ std::optional<FindingFilter::Passed> FindingFilter::pass(const Packed& finding) 
   const auto with_score = [&](float score) {
     return score < min_score_ ? std::nullopt : std::optional(Passed{score, &finding});
   };
-  if (!findings::may_hide(finding, hidden_)) return with_score(finding.score);
-  if (findings::is_of_one_source(finding.kind)) return std::nullopt;
-  Finding rest = finding.unpack();
-  if (!findings::hide(rest, hidden_) || (!sets_.empty() && !has_hosts(Ends(rest))))
+  if (!scope_ && !findings::may_hide(finding, hidden_)) return with_score(finding.score);
+  if (!scope_ && findings::is_of_one_source(finding.kind)) return std::nullopt;
+  // A filter that matched what is left out would tell the caller of it.
+  const std::optional<ShownFinding> rest = rest_of(finding);
+  if (!rest || (!sets_.empty() && !has_hosts(Ends(rest->finding))) ||
+      (port_ && rest->uncounted.ports) ||
+      (scope_ && owner_ && owner_ != scope_->case_of(triage_->of(rest->case_key), *rest).owner)) {
     return std::nullopt;
-  return with_score(rest.score);
+  }
+  return with_score(rest->finding.score);
 }
 
 bool FindingFilter::may_vary_for(const Packed& finding) const {
   return has_kind(finding) && (!since_ || finding.born > *since_) && has_case(finding) &&
-         (!sets_.empty() || min_score_ > 0 || port_ || wants_any_component_ || component_ ||
-          (!hidden_.empty() && !findings::is_of_one_source(finding.kind)));
+         (scope_ || !sets_.empty() || min_score_ > 0 || port_ || wants_any_component_ ||
+          component_ || (!hidden_.empty() && !findings::is_of_one_source(finding.kind)));
 }
 
-ShownFinding FindingFilter::shown(const Packed& finding) const {
-  ShownFinding rest{finding.unpack()};
-  if (!findings::may_hide(finding, hidden_)) return rest;
-  rest.unknown = findings::unknown_without(rest.finding, hidden_);
-  findings::hide(rest.finding, hidden_);
-  return rest;
+std::optional<ShownFinding> FindingFilter::rest_of(const Packed& finding) const {
+  std::optional<ShownFinding> rest =
+      scope_ ? scope_->narrow(finding, hidden_) : ShownFinding::whole(finding);
+  if (!rest || rest->unknown.flows || !findings::may_hide(finding, hidden_)) return rest;
+  rest->unknown = findings::unknown_without(rest->finding, hidden_);
+  return findings::hide(rest->finding, hidden_) ? rest : std::nullopt;
+}
+
+ShownFinding FindingFilter::unfiltered(const Packed& finding) const {
+  if (!scope_) return ShownFinding::whole(finding);
+  if (std::optional<ShownFinding> seen = scope_->narrow(finding)) return *std::move(seen);
+  const Key last_bin = finding.unpack().hours.back();
+  return {.finding = {.id = finding.id,
+                      .born = finding.born,
+                      .kind = finding.kind,
+                      .hours = {last_bin},
+                      .first_seen = last_bin},
+          .unknown = {.flows = true},
+          .is_shared = true,
+          .uncounted = {true, true, true}};
 }
 
 Packed FindingFilter::finding_of(const findings::Event& event,
                                  const findings::Events& events) const {
-  return findings::may_hide(event.finding, hidden_) ? events.whole_finding_of(event)
-                                                    : event.finding;
+  const bool may_narrow = scope_ && event.finding.names_any(scope_->sites().own());
+  return may_narrow || findings::may_hide(event.finding, hidden_) ? events.whole_finding_of(event)
+                                                                  : event.finding;
 }
 
 findings::Growth FindingFilter::growth_of(const findings::Event& event,
                                           const Packed& finding) const {
   if (event.type != findings::Event::Type::kGrew) return {};
   auto growth = wire::decode<findings::Growth>(event.growth.view());
-  if (findings::may_hide(finding, hidden_)) growth.hide(hidden_, shown(finding).finding);
+  if (!scope_ && !findings::may_hide(finding, hidden_)) return growth;
+  const ShownFinding rest = shown(finding);
+  if (rest.is_shared) scope_->narrow(growth, rest);
+  if (findings::may_hide(finding, hidden_)) growth.hide(hidden_, rest.finding);
   return growth;
 }
 

@@ -5,7 +5,7 @@
 #include "findings/revise/growth.h"
 #include "serve/call.h"
 #include "serve/end_filter.h"
-#include "serve/finding_documents.h"
+#include "serve/finding_scope.h"
 
 namespace tidecp::serve {
 
@@ -23,7 +23,10 @@ class FindingFilter {
 
   // Throws kInvalid, or as EndFilter::sets() does.
   FindingFilter(const Call& call, const flows::Sites& sites, Shared<findings::Triage> triage,
-                NetworkService& networks);
+                const Services& services);
+
+  // Null unless the caller is bound to sites, to which it then keeps all that it shows.
+  const FindingScope* scope() const { return scope_ ? &*scope_ : nullptr; }
 
   // Throws kInvalid likewise, before any wait for a version.
   static void check(const Call& call) { static_cast<void>(FindingFilter(call, {}, {})); }
@@ -46,7 +49,13 @@ class FindingFilter {
   bool may_vary_for(const findings::Packed& finding) const;
 
   // A finding that has passed, less the hidden hosts.
-  ShownFinding shown(const findings::Packed& finding) const;
+  ShownFinding shown(const findings::Packed& finding) const { return rest_of(finding).value(); }
+
+  // Whether the caller may know of a finding, whatever the filters.
+  bool is_seen(const findings::Packed& finding) const { return !scope_ || scope_->narrow(finding); }
+
+  // A finding that has not passed. If it is not seen either, only its id, kind and times are left.
+  ShownFinding unfiltered(const findings::Packed& finding) const;
 
   // The finding by which an event is filtered and shown. It is whole if hidden hosts may change it.
   findings::Packed finding_of(const findings::Event& event, const findings::Events& events) const;
@@ -59,10 +68,12 @@ class FindingFilter {
 
   template <class Any>
   bool has_hosts(const Any& finding) const;
+  std::optional<ShownFinding> rest_of(const findings::Packed& finding) const;
   bool has_component(const findings::Packed& finding) const;
   bool has_case(const findings::Packed& finding) const;
 
   findings::Networks hidden_;
+  std::optional<FindingScope> scope_;
   EndFilter ends_;
   EndFilter::Sets sets_;  // With those of `host`.
   float min_score_;

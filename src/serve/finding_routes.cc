@@ -53,7 +53,7 @@ void get_findings(const Services& services, Call& call) {
   const uint64_t offset = call.integer("offset", 0, UINT32_MAX).value_or(0);
   const auto view = services.versions.view(call.query());
   const auto triage = services.findings.triage();
-  const FindingFilter filter(call, view->notation().sites(), triage, services.networks);
+  const FindingFilter filter(call, view->notation().sites(), triage, services);
   const VersionInfo& info = view->info();
   const Book& book = view->findings();
   std::vector<FindingFilter::Passed> passed;
@@ -67,8 +67,9 @@ void get_findings(const Services& services, Call& call) {
     if (filter.has_kind(finding)) passed.push_back(*it);
   });
   const uint64_t total = passed.size();
-  const FindingWriter writer{view->notation(), top, &info, info.is_of_level6 ? &*triage : nullptr,
-                             names_of(services)};
+  const FindingWriter writer{
+      view->notation(),   top,           &info, info.is_of_level6 ? &*triage : nullptr,
+      names_of(services), filter.scope()};
   Page page(limit);
   for (const auto& [score, finding] : page_of(passed, offset, limit)) {
     if (!page.is_full()) page.add(writer.listed(filter.shown(*finding)));
@@ -84,7 +85,8 @@ void get_findings(const Services& services, Call& call) {
                      {"next", next < total ? json::value(next) : json::value()},
                      {"findings", page.take()}};
   if (!info.is_of_level6) reply["kinds"].as_object().erase("distributed_scan");
-  if (extent.unlisted.total() > 0) reply["unlisted"] = kinds_json(extent.unlisted);
+  if (extent.unlisted.total() > 0 && filter.scope() == nullptr)
+    reply["unlisted"] = kinds_json(extent.unlisted);
   if (extent.unlisted.total() > 0 ||
       (extent.is_of_format5 && listed >= findings::format5::kMostCurrent)) {
     reply["is_full"] = true;
@@ -102,13 +104,14 @@ void get_history(const Services& services, Call& call) {
   uint64_t after = call.integer("after").value_or(0);
   const auto view = services.versions.view(call.query());
   const auto triage = services.findings.triage();
-  const FindingFilter filter(call, view->notation().sites(), triage, services.networks);
+  const FindingFilter filter(call, view->notation().sites(), triage, services);
   std::vector<std::pair<uint64_t, const Revision*>> waiting;
   for (const Revision& it : view->findings().history().all()) {
     if (it.news > after) waiting.emplace_back(it.news, &it);
   }
   std::ranges::sort(waiting);
-  const FindingWriter writer{view->notation(), top, &view->info(), &*triage, names_of(services)};
+  const FindingWriter writer{view->notation(),   top,           &view->info(), &*triage,
+                             names_of(services), filter.scope()};
   Page page(limit);
   for (const auto& [news, revision] : waiting) {
     if (page.is_full()) break;
@@ -121,41 +124,57 @@ void get_history(const Services& services, Call& call) {
       json::object{{"version", view->info().version}, {"after", after}, {"findings", page.take()}});
 }
 
-const Revision& revision_in(const View& view, Call& call) {
+// One finding as its caller sees it. It borrows from the view.
+struct Found {
+  const Revision& revision;
+  std::optional<FindingScope> scope;
+  ShownFinding shown;
+};
+
+Found find_in(const Services& services, const View& view, Call& call) {
   const uint64_t id = *call.integer("id");
   const Book& book = view.findings();
-  if (const Revision* revision = book.history().find(id)) return *revision;
+  const Revision* revision = book.history().find(id);
+  auto scope = FindingScope::of(services, call.caller(), view.notation().sites());
+  if (revision != nullptr) {
+    auto shown = scope ? scope->narrow(revision->finding) : ShownFinding::whole(revision->finding);
+    if (shown) return {*revision, std::move(scope), *std::move(shown)};
+  }
   call.stamp(view);
   const std::optional event = book.events().kept().find(id);
-  if (id == 0 || id >= book.next_id() || (event && event->finding.id != id))
+  if (id == 0 || id >= book.next_id() || (event && event->finding.id != id) || revision != nullptr)
     throw Error(Code::kNotFound, "there is no finding {}", id);
   throw Error(Code::kGone, "finding {} ended too long ago", id);
 }
 
-void reply_with(const Services& services, const Revision& revision, const findings::Triage& triage,
+void reply_with(const Services& services, const Found& found, const findings::Triage& triage,
                 const View& view, Call& call) {
   const FindingWriter writer{.notation = view.notation(),
                              .version = &view.info(),
                              .triage = &triage,
-                             .networks = names_of(services)};
-  json::object item = writer.in_history(revision, {revision.finding.unpack()});
+                             .networks = names_of(services),
+                             .scope = found.scope ? &*found.scope : nullptr};
+  json::object item = writer.in_history(found.revision, found.shown);
   item["version"] = view.info().version;
   call.reply(view, std::move(item));
 }
 
 void get_finding(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
-  reply_with(services, revision_in(*view, call), *services.findings.triage(), *view, call);
+  // The triage comes first, so that none of its notes is later than what decides who sees them.
+  const auto triage = services.findings.triage();
+  reply_with(services, find_in(services, *view, call), *triage, *view, call);
 }
 
 void judge_finding(const Services& services, Call& call) {
   const findings::Decision decision = decision_of(call);
   const auto view = services.versions.view({});
-  const Revision& revision = revision_in(*view, call);
-  const findings::Subject subject = case_key(revision.finding);
-  const auto triage = services.findings.judge({subject, decision});
-  insist_on_room(*triage, subject, decision);
-  reply_with(services, revision, *triage, *view, call);
+  const Found found = find_in(services, *view, call);
+  if (found.scope && found.scope->shares_triage(found.shown))
+    throw Rejection(403, "this finding has hosts of others too, and all share its triage");
+  const auto triage = services.findings.judge({found.shown.case_key, decision});
+  insist_on_room(*triage, found.shown.case_key, decision);
+  reply_with(services, found, *triage, *view, call);
 }
 
 // Null before the first version, which a backlog may put off for long while scans are found.
@@ -177,7 +196,7 @@ void get_events(const Services& services, Call& call) {
   const auto [events, sites] = services.findings.events();
   const FindingWriter writer{
       .notation = {flows::Schema(), sites}, .top = top, .networks = names_of(services)};
-  FindingFilter filter(call, sites, services.findings.triage(), services.networks);
+  FindingFilter filter(call, sites, services.findings.triage(), services);
   if (view) filter.add_components_of(view->findings());
   if (after > 0 && after < events.forgotten()) {
     if (view) call.stamp(*view);
@@ -193,7 +212,7 @@ void get_events(const Services& services, Call& call) {
     // whole.
     const Packed it = filter.finding_of(event, events);
     json::object item =
-        writer.event(event, filter.passes(it) ? filter.shown(it) : ShownFinding{it.unpack()},
+        writer.event(event, filter.passes(it) ? filter.shown(it) : filter.unfiltered(it),
                      filter.growth_of(event, it));
     if (match == Match::kFirst) item["first_match"] = true;
     (match == Match::kUnknown ? other_ends : page).add(std::move(item));
@@ -215,16 +234,16 @@ void get_events(const Services& services, Call& call) {
 
 Routes finding_routes(const Services& services) {
   return {
-      {"GET", "/v1/versions/{version}/findings", FindingFilter::arguments("offset"),
-       Audience::kReader, std::bind_front(get_findings, services), Work::kList},
-      {"GET", "/v1/findings", FindingFilter::arguments("after"), Audience::kReader,
-       std::bind_front(get_history, services), Work::kList},
-      {"GET", "/v1/events", FindingFilter::arguments("after"), Audience::kReader,
-       std::bind_front(get_events, services), Work::kList},
-      {"GET", "/v1/findings/{id}", of_a_read(), Audience::kReader,
-       std::bind_front(get_finding, services)},
-      {"PATCH", "/v1/findings/{id}", with_body({"status", "owner", "note"}), Audience::kAnalyst,
-       std::bind_front(judge_finding, services)},
+      narrowed({"GET", "/v1/versions/{version}/findings", FindingFilter::arguments("offset"),
+                Audience::kReader, std::bind_front(get_findings, services), Work::kList}),
+      narrowed({"GET", "/v1/findings", FindingFilter::arguments("after"), Audience::kReader,
+                std::bind_front(get_history, services), Work::kList}),
+      narrowed({"GET", "/v1/events", FindingFilter::arguments("after"), Audience::kReader,
+                std::bind_front(get_events, services), Work::kList}),
+      narrowed({"GET", "/v1/findings/{id}", of_a_read(), Audience::kReader,
+                std::bind_front(get_finding, services)}),
+      narrowed({"PATCH", "/v1/findings/{id}", with_body({"status", "owner", "note"}),
+                Audience::kAnalyst, std::bind_front(judge_finding, services)}),
   };
 }
 

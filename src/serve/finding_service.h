@@ -17,6 +17,9 @@ class FindingService {
   // As this node has them now. Throws kUnavailable below protocol level 6.
   virtual Events events() = 0;
 
+  // As this node has it now, which may be later than any version.
+  virtual Shared<findings::Book> latest() = 0;
+
   // How often a finding of each kind has been new or has grown, as far as this node knows.
   virtual findings::ByKind news() = 0;
 

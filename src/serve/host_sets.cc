@@ -52,9 +52,24 @@ HostSet HostSets::of_sites(const Names& names) const {
   });
 }
 
-HostSet HostSets::tagged(const Names& tags) const {
-  return cache_.get(table_, sites_, fmt::format("tags {}", tags),
-                    [&] { return Networks::of(table_->keys_tagged(tags, is_any, sites_)); });
+HostSet HostSets::of_other_sites(const Names& names) const {
+  const HostSet own = of_sites(names);
+  return cache_.get(table_, sites_, fmt::format("other sites {}", names), [&] {
+    std::vector<flows::KeyRange> all = table_->addresses_of(is_any);
+    all.push_back(kSitedKeys);
+    return Networks::of(own->left_of(all));
+  });
+}
+
+HostSet HostSets::tagged(const Names& tags, const Names& bound) const {
+  const HostSet foreign = bound.empty() ? nullptr : of_other_sites(bound);
+  return cache_.get(table_, sites_, fmt::format("tags {} {}", tags, bound), [&] {
+    const auto is_shown = [&](std::string_view site) {
+      return bound.empty() || std::ranges::binary_search(bound, site);
+    };
+    std::vector<flows::KeyRange> ranges = table_->keys_tagged(tags, is_shown, sites_);
+    return Networks::of(foreign ? foreign->left_of(ranges) : std::move(ranges));
+  });
 }
 
 HostSet HostSets::side(bool is_inside) const {

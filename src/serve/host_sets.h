@@ -42,7 +42,10 @@ class HostSets {
   const flows::Sites& sites() const { return sites_; }
 
   HostSet of_sites(const Names& names) const;
-  HostSet tagged(const Names& tags) const;
+  HostSet of_other_sites(const Names& names) const;
+
+  // For a token that is bound to sites, the rows and hosts of other sites do not count.
+  HostSet tagged(const Names& tags, const Names& bound) const;
 
   // The hosts that belong to a site or are private, or else all others.
   HostSet side(bool is_inside) const;

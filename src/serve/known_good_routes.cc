@@ -3,7 +3,9 @@
 #include "findings/policy.h"
 #include "flows/number.h"
 #include "flows/timestamp.h"
+#include "serve/documents.h"
 #include "serve/routes.h"
+#include "serve/site_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -12,6 +14,7 @@ using findings::KnownGoodEntry;
 using findings::KnownGoodList;
 using findings::PortRange;
 
+constexpr size_t kOwnOneIn = 8;  // Of the list, for a bound token.
 constexpr size_t kMaxReasonBytes = 512;
 constexpr size_t kMaxNetworkBytes = 128;  // Only padding, as in /0008, makes one longer.
 
@@ -27,19 +30,6 @@ PortRange parse_ports(std::string_view text) {
                 flows::excerpt(text));
   }
   return {*first, *last};
-}
-
-// A time, or so many hours or days from now, as in "36h" and "7d".
-uint64_t parse_end(std::string_view text, uint64_t now) {
-  std::optional<uint64_t> end = flows::parse_timestamp(text);
-  if (const auto span = flows::parse_span(text)) end = now + *span;
-  if (!end || *end > flows::kMaxTimestamp) {
-    throw Error(Code::kInvalid,
-                "until must be epoch seconds, a time such as 2030-01-31T08:00Z, or a span such as "
-                "36h or 7d, not {}",
-                flows::excerpt(text));
-  }
-  return *end;
 }
 
 std::string trimmed(const std::string& text) {
@@ -130,8 +120,39 @@ void insist_on_room(const KnownGoodList& list, const findings::KnownGoodChange& 
   }
 }
 
+// An entry that excuses only traffic with one end in the sites, and names no other.
+bool is_own(const SiteScope& scope, const KnownGoodEntry& entry) {
+  const auto [host, peer, ports] = entry.scope();
+  return (scope.is_own(host) || (peer && scope.is_own(*peer))) && !scope.is_foreign(host) &&
+         !(peer && scope.is_foreign(*peer));
+}
+
+KnownGoodList seen_by(const std::optional<SiteScope>& scope, KnownGoodList list) {
+  if (scope) std::erase_if(list, [&](const KnownGoodEntry& it) { return !is_own(*scope, it); });
+  return list;
+}
+
+// No site may fill the list that all share.
+void insist_on_own(const SiteScope& scope, const KnownGoodList& list,
+                   const findings::KnownGoodChange& change) {
+  for (const KnownGoodList* entries : {&change.add, &change.remove}) {
+    for (const KnownGoodEntry& entry : *entries) {
+      if (is_own(scope, entry)) continue;
+      throw Rejection(403,
+                      fmt::format("the entry for {} is not only of this token's sites: its host "
+                                  "or its peer must be, as with the peer ::/0@{}",
+                                  entry.host, scope.names().front()));
+    }
+  }
+  const size_t most = findings::kPolicy.most_known_good / kOwnOneIn;
+  if (!change.add.empty() && !findings::changed(seen_by(scope, list), change, most))
+    throw Error(Code::kInvalid, "a token that is bound to sites may have {} entries", most);
+}
+
 void get_list(const Services& services, Call& call) {
-  reply_with(*services.findings.known_good({}), time(nullptr), call);
+  const auto list = services.findings.known_good({});
+  reply_with(seen_by(SiteScope::of(call.caller(), services.networks, {}), *list), time(nullptr),
+             call);
 }
 
 void change_list(const Services& services, Call& call) {
@@ -154,24 +175,26 @@ void change_list(const Services& services, Call& call) {
     entry.time = now;
   }
   insist_on_room({}, change);
+  const auto scope = SiteScope::of(call.caller(), services.networks, {});
+  if (scope) insist_on_own(*scope, *services.findings.known_good({}), change);
   const auto list = services.findings.known_good(change);
   insist_on_room(*list, change);
   if (!std::ranges::includes(scopes_of(*list), scopes_of(change.add)))
     throw Error(Code::kConflict,
                 "another change came at the same time: read the list, and try again");
-  reply_with(*list, now, call);
+  reply_with(seen_by(scope, *list), now, call);
 }
 
 }  // namespace
 
 Routes known_good_routes(const Services& services) {
   return {
-      {"GET", "/v1/known-good", no_arguments(), Audience::kReader,
-       std::bind_front(get_list, services), Work::kKnownGood},
-      {"POST", "/v1/known-good",
-       with_body({"add", "remove"},
-                 {{"add", Argument::kListOrNone}, {"remove", Argument::kListOrNone}}),
-       Audience::kAnalyst, std::bind_front(change_list, services), Work::kKnownGood},
+      narrowed({"GET", "/v1/known-good", no_arguments(), Audience::kReader,
+                std::bind_front(get_list, services), Work::kKnownGood}),
+      narrowed({"POST", "/v1/known-good",
+                with_body({"add", "remove"},
+                          {{"add", Argument::kListOrNone}, {"remove", Argument::kListOrNone}}),
+                Audience::kAnalyst, std::bind_front(change_list, services), Work::kKnownGood}),
   };
 }
 

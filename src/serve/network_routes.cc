@@ -2,6 +2,7 @@
 
 #include "networks/csv.h"
 #include "serve/routes.h"
+#include "serve/site_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -63,10 +64,18 @@ json::array describe(const Services& services, networks::MaxMind& maxmind, const
       call.flag("allow_stale") ? services.networks.known() : services.networks.current();
   networks::Table::Finder finder(*table);
   const std::vector<networks::Origin> origins = maxmind.look_up(addresses);
+  const Caller& caller = call.caller();
+  const auto is_shown = [&](std::string_view site) {
+    return !caller.is_bound() || std::ranges::binary_search(caller.sites, site);
+  };
   json::array documents;
   for (size_t i = 0; i < hosts.size(); ++i) {
-    const networks::Description it =
-        finder.describe({addresses[i], hosts[i].site}, [](std::string_view) { return true; });
+    if (!hosts[i].site.empty()) insist_on_site(caller, hosts[i].site);
+    networks::Description it = finder.describe({addresses[i], hosts[i].site}, is_shown);
+    // A private host of no site is the operator's own.
+    if (caller.is_bound() &&
+        (it.site.empty() ? flows::is_private(addresses[i]) : !is_shown(it.site)))
+      it = {};
     const networks::Origin& origin = origins[i];
     documents.push_back(json::object{{"name", or_null(it.name)},
                                      {"site", or_null(it.site)},
@@ -99,10 +108,10 @@ Routes network_routes(const Services& services, std::shared_ptr<networks::MaxMin
       {"PUT", "/v1/networks", no_arguments(), Audience::kAdmin,
        std::bind_front(put_networks, services), Work::kBatch,
        std::bind_front(check_size, services)},
-      {"GET", "/v1/hosts/{address}", taking({{"allow_stale"}}), Audience::kReader,
-       [services, maxmind](Call& call) { get_host(services, *maxmind, call); }},
-      {"POST", "/v1/hosts", with_body({"hosts"}, {{"allow_stale"}}), Audience::kReader,
-       [services, maxmind](Call& call) { get_hosts(services, *maxmind, call); }},
+      narrowed({"GET", "/v1/hosts/{address}", taking({{"allow_stale"}}), Audience::kReader,
+                [services, maxmind](Call& call) { get_host(services, *maxmind, call); }}),
+      narrowed({"POST", "/v1/hosts", with_body({"hosts"}, {{"allow_stale"}}), Audience::kReader,
+                [services, maxmind](Call& call) { get_hosts(services, *maxmind, call); }}),
   };
 }
 

@@ -47,6 +47,9 @@ uint64_t question_of(const Body& body) {
   return sum;
 }
 
+// The upper half of a bound caller's questions, so that it gets no page of another's result.
+uint64_t mark_of(const Caller& caller) { return checksum(wire::encode(caller.sites)) >> 32 << 32; }
+
 Ticket ticket_of(const std::string& text) {
   Bytes bytes;
   try {
@@ -136,16 +139,18 @@ void post_query(const Services& services, Call& call) {
   const std::optional<size_t> limit = body.integer("limit", 1, kMaxCells);
   const std::string after = body.text("after").value_or("");
   const std::optional<Ticket> ticket = after.empty() ? std::optional<Ticket>() : ticket_of(after);
-  const uint64_t question = question_of(body);
+  const Caller& caller = call.caller();
+  const uint64_t asked = question_of(body);
+  const uint64_t question = caller.is_bound() ? mark_of(caller) | asked >> 32 : asked;
 
   const auto least = services.versions.view(call.query());
   size_t rough = 0;
   const auto plan = [&](const View& view) {
-    query::Query query = filter.at(view, services.networks, group_by);
+    query::Query query = filter.at(view, call.caller(), services.networks, group_by);
     if (!wanted) return query;
-    FindingBoxes own =
-        boxes_of(findings_of(view, *wanted, query.times), view.info().window_start.value_or(Key()),
-                 services.queries.policy().most_finding_ranges);
+    FindingBoxes own = boxes_of(findings_of(services, call.caller(), view, *wanted, query.times),
+                                view.info().window_start.value_or(Key()),
+                                services.queries.policy().most_finding_ranges);
     rough = own.rough;
     if (rough > 0 && !allows_rough) {
       throw Error(
@@ -162,7 +167,9 @@ void post_query(const Services& services, Call& call) {
              : services.queries.ask(least, plan, order, question, limit,
                                     [&call] { return call.exchange().is_abandoned(); });
   const Heading& heading = answer.heading;
-  if (question != 0 && question != heading.question) {
+  if (caller.is_bound() && heading.question >> 32 << 32 != mark_of(caller))
+    throw Rejection(403, "after is of a query by a token for other sites");
+  if (asked != 0 && question != heading.question) {
     throw Error(Code::kInvalid, "after is of another query: only limit may change between pages");
   }
   json::object document = filter.describe(heading.version, heading.times, heading.complete_from,
@@ -184,9 +191,9 @@ void post_query(const Services& services, Call& call) {
 
 Routes query_routes(const Services& services) {
   return {
-      {"POST", "/v1/query",
-       CellFilter::with({"findings", "rough", "group_by", "order_by", "limit", "after"}),
-       Audience::kReader, std::bind_front(post_query, services), Work::kQuery},
+      narrowed({"POST", "/v1/query",
+                CellFilter::with({"findings", "rough", "group_by", "order_by", "limit", "after"}),
+                Audience::kReader, std::bind_front(post_query, services), Work::kQuery}),
   };
 }
 

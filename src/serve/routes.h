@@ -27,6 +27,7 @@ struct Route {
   std::function<void(Call&, BytesView held, size_t total)> check_memory;  // See Plan.
   bool is_audited = true;
   bool is_open_in_trial = false;  // Otherwise a trial answers only a request that names it.
+  bool is_narrowed = false;       // Otherwise a token that is bound to sites gets 403.
 
   // A query and a pin are POSTs, but whoever may read may make them.
   bool is_write() const { return method != "GET" && audience != Audience::kReader; }
@@ -36,6 +37,13 @@ using Routes = std::vector<Route>;
 
 inline Route open_in_trial(Route route) {
   route.is_open_in_trial = true;
+  return route;
+}
+
+// For a route that keeps a bound caller to its sites, or that has nothing of any site. Add it to
+// tests/test_bound_tokens.py.
+inline Route narrowed(Route route) {
+  route.is_narrowed = true;
   return route;
 }
 
@@ -52,6 +60,7 @@ Routes decompose_routes(const Services& services);
 Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry);
 Routes access_routes(const Services& services, bool has_credentials);
 Routes network_routes(const Services& services, std::shared_ptr<networks::MaxMind> maxmind);
+Routes sensor_routes(const Services& services);
 Routes backup_routes(const Services& services);
 Routes console_routes();
 

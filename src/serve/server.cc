@@ -31,7 +31,7 @@ class Server::Impl {
         std::back_inserter(routes_));
     for (const auto routes_of :
          {version_routes, factor_routes, component_routes, hour_routes, finding_routes,
-          known_good_routes, query_routes, decompose_routes, backup_routes}) {
+          known_good_routes, query_routes, decompose_routes, sensor_routes, backup_routes}) {
       std::ranges::move(routes_of(services), std::back_inserter(routes_));
     }
     std::ranges::move(network_routes(services, options.maxmind), std::back_inserter(routes_));
@@ -78,7 +78,7 @@ class Server::Impl {
     const Route& route = route_for(call);
     plan.done = counting_as(route.pattern);
     if (route.audience != Audience::kAnyone) call.set_caller(identify(exchange, route));
-    if (const std::string cause = call.caller().objection(route.audience); !cause.empty()) {
+    if (const std::string cause = objection(call.caller(), route); !cause.empty()) {
       plan.work = Work::kStatus;
       plan.answer = [this, cause, call]() mutable { forbid(services_.access, call, cause); };
       return;
@@ -110,6 +110,12 @@ class Server::Impl {
         answer(route, call);
       });
     };
+  }
+
+  static std::string objection(const Caller& caller, const Route& route) {
+    std::string cause = caller.objection(route.audience);
+    if (!cause.empty() || !caller.is_bound() || route.is_narrowed) return cause;
+    return "this is of all sites, and the token is bound to some";
   }
 
   Arguments with_modes_named(const Arguments& arguments) const {
@@ -145,9 +151,12 @@ class Server::Impl {
   }
 
   // Only a version can be gone for good. `latest` will name the next one.
-  static void answer(const Route& route, Call& call) {
+  void answer(const Route& route, Call& call) const {
     try {
       route.answer(call);
+    } catch (const Rejection& rejection) {
+      if (rejection.status() == 403) forbid(services_.access, call, rejection.what());
+      throw;
     } catch (const Error& error) {
       const bool is_of_latest = call.takes("version") && call.text("version") == "latest";
       if (error.code() != Code::kGone || !is_of_latest) throw;

@@ -16,6 +16,8 @@ class FakeSites final : public SiteService {
   }
 
   bool is_resend(const ledger::BatchId& /*id*/) override { return false; }
+  bool claim(const ledger::ClaimSensor& /*claim*/) override { return true; }
+  Sensors sensors(std::span<const std::string> /*sites*/, bool /*confirm*/) override { return {}; }
 
  private:
   std::mutex mutex_;

@@ -5,6 +5,7 @@
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/routes.h"
+#include "serve/sensor_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -56,17 +57,22 @@ bool wants_covers(const Call& call) {
   return wants;
 }
 
-std::shared_ptr<const Covers> covers_for(const Call& call, const View& view, CoversCache& cache) {
+std::shared_ptr<const Covers> covers_for(const Services& services, const Call& call,
+                                         const View& view, CoversCache& cache) {
   const std::optional<std::string> producer = call.text("producer");
-  if (!producer) return cache.of(view);
-  return std::make_shared<Covers>(Covers().with({{*producer, view.ranges_of(*producer)}}));
+  if (!producer && !call.caller().is_bound()) return cache.of(view);
+  Coverage coverage = producer ? Coverage{{*producer, view.ranges_of(*producer)}} : view.coverage();
+  const OwnProducers own(services, call.caller());
+  std::erase_if(coverage, [&](const auto& it) { return !own.has(it.first); });
+  return std::make_shared<Covers>(Covers().with(coverage));
 }
 
 // `covers` can be megabytes, so it is shared by all requests as text, and joins the rest last.
-void reply_with_version(Call& call, const View& view, CoversCache& cache, bool with_covers) {
+void reply_with_version(const Services& services, Call& call, const View& view, CoversCache& cache,
+                        bool with_covers) {
   const VersionInfo& info = view.info();
   const std::shared_ptr<const Covers> covers =
-      with_covers ? covers_for(call, view, cache) : nullptr;
+      with_covers ? covers_for(services, call, view, cache) : nullptr;
   json::array components;
   for (const Component& it : info.components) components.push_back(component_json(it));
   json::object document{{"version", info.version},
@@ -102,7 +108,7 @@ void pin_latest(const Services& services, CoversCache& cache, Call& call) {
   const bool with_covers = wants_covers(call);  // A request that is refused must move no pin.
   const auto view = services.versions.pin(from_seconds(seconds), name);
   call.exchange().set_header("Tidecp-Pin", name);
-  reply_with_version(call, *view, cache, with_covers);
+  reply_with_version(services, call, *view, cache, with_covers);
 }
 
 void unpin(const Services& services, Call& call) {
@@ -140,11 +146,12 @@ void get_changes(const Services& services, Call& call) {
 Routes version_routes(const Services& services) {
   auto cache = std::make_shared<CoversCache>();
   return {
-      {"GET", "/v1/versions/{version}", of_a_read({{"covers"}, {"producer"}}), Audience::kAnyToken,
-       [services, cache](Call& call) {
-         reply_with_version(call, *services.versions.view(call.query()), *cache,
-                            wants_covers(call));
-       }},
+      narrowed({"GET", "/v1/versions/{version}", of_a_read({{"covers"}, {"producer"}}),
+                Audience::kAnyToken,
+                [services, cache](Call& call) {
+                  reply_with_version(services, call, *services.versions.view(call.query()), *cache,
+                                     wants_covers(call));
+                }}),
       {"POST", "/v1/versions/latest/pin", taking({{"seconds"}, {"pin"}, {"covers"}, {"producer"}}),
        Audience::kReader, [services, cache](Call& call) { pin_latest(services, *cache, call); }},
       {"DELETE", "/v1/pins/{pin}", no_arguments(), Audience::kReader,

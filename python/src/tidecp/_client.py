@@ -1,7 +1,9 @@
+import hashlib
 import io
 import json
 import math
 import os
+import secrets
 import time
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -152,6 +154,32 @@ class Client:
     def remove_known_good(self, host: str, *, peer: str | None = None, port: int | str | None = None) -> None:
         """Removes the entry with just this host, peer and port, if there is one."""
         self._change_known_good("remove", host=host, peer=peer, port=port)
+
+    def sensors(self) -> list[dict[str, Any]]:
+        """Each sensor's `name`, `last_batch`, `entries` and `sites`, and whether it is `silent`."""
+        return list(self.get("/v1/sensors")["sensors"])
+
+    def add_token(
+        self,
+        name: str,
+        role: str,
+        *,
+        sites: str | Sequence[str] | None = None,
+        until: int | str | datetime | None = None,
+    ) -> str:
+        """Makes a named token, and returns it this once. `until` may be a span, as "90d"."""
+        secret = f"{name}~{secrets.token_hex(32)}"  # Made here, so that a repeated request adds the same token.
+        arguments = {"role": role, "sha256": hashlib.sha256(secret.encode()).hexdigest()}
+        if sites is not None:
+            arguments["site"] = sites if isinstance(sites, str) else ",".join(sites)
+        if until is not None:
+            arguments["until"] = str(int(body_of({"at": until})["at"]) if isinstance(until, datetime) else until)
+        self._request("POST", f"/v1/tokens/{quote(name, safe='')}?{urlencode(arguments)}")
+        return secret
+
+    def revoke_token(self, name: str) -> None:
+        self.get("/v1/tokens")  # As in _change().
+        self._transport.request("DELETE", f"/v1/tokens/{quote(name, safe='')}", None)
 
     def networks(self) -> list[dict[str, Any]]:
         """The rows of the table of networks, each with its `network`, `name`, `site` and `tags`."""

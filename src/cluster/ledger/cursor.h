@@ -31,6 +31,11 @@ struct CursorQuery {
   std::optional<uint64_t> to;
   uint64_t since = 0;  // Only those that were created after the page with this serial.
   Bytes after;         // The `next` of the page before.
+
+  bool is_by_time() const { return from != 0 || to || since != 0; }
+  std::string_view producer_in(BytesView next) const {
+    return next.substr(is_by_time() ? sizeof from : 0);
+  }
 };
 
 struct CursorPage {

@@ -55,7 +55,7 @@ CursorPage CursorBook::list(const CursorQuery& query, const Policy& policy) cons
     }
     return !page.next.empty();
   };
-  if (query.from == 0 && !query.to && query.since == 0) {
+  if (!query.is_by_time()) {
     cursors.scan(std::max(query.prefix, query.after), [&](std::string_view name, BytesView bytes) {
       if (!name.starts_with(query.prefix) || is_full_before(name)) return false;
       add(name, wire::decode<Cursor>(bytes));
@@ -66,7 +66,7 @@ CursorPage CursorBook::list(const CursorQuery& query, const Policy& policy) cons
     const Bytes least = std::max(time_key(query.from, ""), query.after);
     by_time.scan(least, [&](std::string_view key, BytesView serial) {
       if (key >= end || is_full_before(key)) return false;
-      const std::string_view name = key.substr(sizeof(uint64_t));
+      const std::string_view name = query.producer_in(key);
       if (name.starts_with(query.prefix) && wire::decode<uint64_t>(serial) > query.since) {
         add(name, find(name).value());
       }

@@ -24,6 +24,7 @@
 #include "cluster/ledger/refusals.h"
 #include "cluster/ledger/retention.h"
 #include "cluster/ledger/roster.h"
+#include "cluster/ledger/sensor_book.h"
 #include "cluster/ledger/site_book.h"
 #include "cluster/ledger/skip.h"
 #include "cluster/ledger/token_book.h"
@@ -71,6 +72,6 @@ using Record =
                  Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
                  Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
-                 RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks>;
+                 RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks, ClaimSensor, StampSensors>;
 
 }  // namespace tidecp::ledger

@@ -198,10 +198,12 @@ void State::admit(const Offer& offer) {
                 .writer = offer.writer,
                 .degraded = is_degraded(),
                 .times = offer.times.value};
+  const bool has_sensors = roster.protocol() >= kLevel8;
   for (uint32_t place = 0; place < offer.batches.size(); ++place) {
     const BatchStub& batch = offer.batches[place];
     if (admit(batch, offer.move_at(place))) {
       batches.counts.add(batch.counts);
+      if (has_sensors) sensors.note_batch(batch.id.producer, batch.entries);
       stripe.entries += batch.entries;
     } else {
       stripe.repeats.push_back(place);

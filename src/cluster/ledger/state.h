@@ -33,6 +33,7 @@ struct State {
   RefusalBook refusals;
   ArrivalBook arrivals;
   NetworkBook networks;
+  SensorBook sensors;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "flows/sites.h"
+#include "tools/cli/bound_sensor.h"
 #include "tools/cli/client_options.h"
 #include "tools/ingest/ingest.h"
 #include "tools/ingest/send/dry_run.h"
@@ -84,6 +85,9 @@ std::unique_ptr<ingest::Destination> connect(Flags& flags, std::optional<client:
         discover(cluster.emplace(flags.client.urls, flags.client.credentials()), flags, report);
     options.schema = settings.schema;
     options.values = settings.values;
+    if (flags.plan.sensor == ingest::Plan().sensor)
+      flags.kafka.sensor = flags.plan.sensor =
+          sensor_for(*cluster, flags.plan.sensor, flags.plan.site, patience);
   } else if (flags.modes != 0) {
     options.schema = flows::Schema::tensor(flags.modes);
     options.values = tensor::Values::kCount;

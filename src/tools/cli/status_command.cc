@@ -1,3 +1,6 @@
+#include <boost/json/value_to.hpp>
+#include <ranges>
+
 #include "base/error.h"
 #include "env/os/credentials.h"
 #include "flows/timestamp.h"
@@ -137,25 +140,57 @@ void print_nodes(const json::value& cluster) {
   print_table(rows, 3);
 }
 
+// Null if the cluster cannot tell, as when a node is of an earlier release.
+json::value sensors_of(client::Cluster& cluster) try {
+  return cluster.get_json("/v1/sensors?allow_stale=true", 0s).at("sensors");
+} catch (const Error&) {
+  return nullptr;
+}
+
+// The silent ones come first, so that they are among those that are shown.
+void print_sensors(json::array sensors) {
+  constexpr size_t kShown = 50;
+  std::ranges::stable_partition(sensors,
+                                [](const json::value& it) { return it.at("silent").as_bool(); });
+  std::vector<TableRow> rows = {{"SENSOR", "SITES", "LAST BATCH", "STATE", "ENTRIES"}};
+  for (const json::value& it : sensors | std::views::take(kShown)) {
+    const auto sites = json::value_to<TableRow>(it.at("sites"));
+    rows.push_back({plain(it.at("name")),
+                    sites.size() == 1 ? sites[0]
+                    : sites.empty()   ? "-"
+                                      : fmt::format("{} sites", sites.size()),
+                    flows::format_timestamp(whole(it, "last_batch")),
+                    it.at("silent").as_bool() ? "silent" : "sending",
+                    it.at("entries").is_null() ? "-" : with_commas(whole(it, "entries"))});
+  }
+  fmt::print("\n");
+  print_table(rows, 4);
+  if (sensors.size() > kShown) fmt::print("--json has {} more.\n", sensors.size() - kShown);
+}
+
 void run(const StatusOptions& options) {
   client::Cluster cluster = options.client.cluster();
   // A node waits 3 s before it says what the cluster awaits, and one of several gets half the time.
   const json::value document = cluster.describe(8s);
   const json::value version = latest_version(cluster);
+  const json::value sensors = sensors_of(cluster);
   if (options.json) {
-    fmt::print("{}", serve::to_text(json::object{{"cluster", document}, {"latest", version}}));
+    fmt::print("{}", serve::to_text(json::object{
+                         {"cluster", document}, {"latest", version}, {"sensors", sensors}}));
     return;
   }
   print_summary(document, version);
   fmt::print("\n");
   print_nodes(document);
+  if (sensors.is_array() && !sensors.get_array().empty()) print_sensors(sensors.get_array());
 }
 
 }  // namespace
 
 void add_status_command(CLI::App& app) {
   auto options = std::make_shared<StatusOptions>();
-  CLI::App* command = app.add_subcommand("status", "Show the nodes and the latest version");
+  CLI::App* command =
+      app.add_subcommand("status", "Show the nodes, the sensors and the latest version");
   options->client.add_to(*command)->required();
   command->add_flag("--json", options->json, "Print the cluster and version documents");
   command->callback([options] { run(*options); });

@@ -1,7 +1,13 @@
+#include <fmt/ranges.h>
+
+#include <boost/json/value_to.hpp>
+
 #include "access/tokens.h"
 #include "base/error.h"
 #include "env/os/credentials.h"
+#include "flows/timestamp.h"
 #include "tools/cli/client_options.h"
+#include "tools/cli/end_options.h"
 #include "tools/cli/table.h"
 
 namespace tidecp::cli {
@@ -11,6 +17,7 @@ struct TokensOptions {
   ClientOptions client;
   std::string name;
   std::string role;
+  Filters limits;
 
   client::Cluster cluster() const {
     if (client.urls.empty()) throw Error(Code::kInvalid, "--url is required");
@@ -20,20 +27,26 @@ struct TokensOptions {
 };
 
 void print(const boost::json::value& document) {
-  std::vector<TableRow> rows = {{"name", "role", "state", "created"}};
+  std::vector<TableRow> rows = {{"name", "role", "state", "created", "until", "sites"}};
   for (const auto& token : document.at("tokens").as_array()) {
-    rows.push_back({plain(token.at("name")), plain(token.at("role")), plain(token.at("state")),
-                    os::date_of(token.at("created").to_number<int64_t>())});
+    const boost::json::value* const until = token.as_object().if_contains("until");
+    const boost::json::value* const sites = token.as_object().if_contains("sites");
+    rows.push_back(
+        {plain(token.at("name")), plain(token.at("role")), plain(token.at("state")),
+         os::date_of(token.at("created").to_number<int64_t>()),
+         until ? flows::format_timestamp(until->to_number<uint64_t>()) : "-",
+         sites ? fmt::to_string(fmt::join(boost::json::value_to<TableRow>(*sites), ",")) : "all"});
   }
-  print_table(rows, 4);
+  print_table(rows, rows.front().size());
 }
 
 // The secret is made here, so that a request which is repeated adds the same token.
 void add(const TokensOptions& options) {
   const std::string secret = access::new_secret(options.name);
   options.cluster().change(
-      "POST", fmt::format("{}?role={}&sha256={}", options.target(),
-                          client::percent_encode(options.role), access::hash_of(secret)));
+      "POST",
+      fmt::format("{}?role={}&sha256={}{}", options.target(), client::percent_encode(options.role),
+                  access::hash_of(secret), arguments_of(options.limits)));
   fmt::print("{}\n", secret);
 }
 
@@ -73,6 +86,13 @@ void add_tokens_command(CLI::App& app) {
   CLI::App* command = subcommand("add", "Make a token, and print it this once");
   command->add_option("name", options->name, "Whose it is")->required();
   command->add_option("--role", options->role, "read, ingest, analyst or admin")->required();
+  command
+      ->add_option("--site", options->limits["site"],
+                   "Only for these sites; repeat it, or use commas")
+      ->allow_extra_args(false);
+  command->add_option("--until", options->limits["until"], "A time, or a span such as 36h or 90d")
+      ->expected(1)
+      ->allow_extra_args(false);
   command->callback([options] { add(*options); });
 
   subcommand("list", "List the tokens, without their secrets")->callback([options] {

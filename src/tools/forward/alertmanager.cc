@@ -32,7 +32,10 @@ json::object labels_of(const Event& event) {
                       {"finding", plain(finding.at("id"))},
                       {"kind", kind}};
   if (kind == "port_scan" || kind == "host_scan") labels["src"] = joined(finding.at("src"));
-  const auto add_first = [&](const char* mode) { labels[mode] = plain(finding.at(mode).at(0)); };
+  const auto add_first = [&](const char* mode) {
+    // A token that is bound to sites may see no label of a mode.
+    if (!finding.at(mode).as_array().empty()) labels[mode] = plain(finding.at(mode).at(0));
+  };
   if (kind == "beacon") {
     add_first(finding.at("counts").at("destinations") == 1 ? "dst" : "src");
     add_first("port");

@@ -15,6 +15,8 @@ uint32_t format_at(uint32_t level) { return std::min(level, kFormat); }
 uint32_t level_of(const Record& record) {
   static const size_t last_of_level6 = Record(Excuse{}).index();
   static const size_t last_of_level7 = Record(Imprint{}).index();
+  if (const auto* grant = std::get_if<Grant>(&record); grant && grant->token.is_limited())
+    return kLevel8;
   if (record.index() <= last_of_level6) return kLevel6;
   return record.index() <= last_of_level7 ? kLevel7 : kLevel8;
 }

@@ -1,0 +1,47 @@
+# Tokens that are bound to sites
+
+## The problem
+
+Every reader saw every customer. One analyst's known-good entry blanked all customers' findings.
+
+## Closed by default
+
+A route answers a bound token only if it is marked `narrowed`. The test takes the list of routes from the node's metrics and their methods from `Allow`, so a new route is walked without anyone adding it, and must answer 403 until the test names it.
+
+The limits are part of the stored token, behind a flag in its role. A book of limits beside the tokens was the first plan, but whatever dropped that book would have left the token unbound.
+
+## Findings
+
+Taking another site's hosts out of a reply is not enough, since filters are oracles: `host=10.0.0.5@south` on a shared beacon says whether that host is infected. So a finding is narrowed first, and every filter sees only the rest.
+
+`hide` already recomputes a beacon without some callers, and is used where the finding has all of them. For the rest it was wrong: it drops a scan whose source is hidden, and a distributed scan that has fewer than eight sources left, so a customer would not learn of a scan of its hosts. Those keep their own hosts and lose their figures.
+
+A large finding knows its hosts as ranges with filled gaps, and a gap may hold a whole site. Only listed hosts and the ends of ranges prove that a site is in it. Any host that may be in it makes it shared.
+
+Triage is shared by all who see a finding, and shows its present notes in every version. So it is judged by the newest revision too. The cluster does not remember whether a beacon once had another site's callers, so a note is also left out if its author is bound elsewhere or it has another site's address. A note in words alone can still pass.
+
+A query's `next` is a handle to rows that were summed for someone. Its question's hash now holds the token's sites.
+
+## Cells
+
+A cell from south's private host to north's public one has an end in north, but it is what south's sensor saw behind its NAT. It is left out. One between two public hosts is shown to both, without the other's name.
+
+## Producers
+
+A customer who could write any producer could take another's batch ids, or move its cursors so that rows are skipped or sent twice. Cursors also hold addresses.
+
+| Design | Why not |
+|---|---|
+| Prefix a bound token's producers with its site | A collector that changes to a bound token finds no cursors, and silently sends all its logs again |
+| An owner for each producer | A record and an entry for every log file |
+| An owner for each sensor | Chosen. All `ingest`s shared the sensor `log`, so one with a bound token takes `log.SITE`, unless its logs are under `log` |
+
+The sites of each sensor are recorded for every token, so that a collector can go on with a bound token later.
+
+## Sensors
+
+The same book counts each sensor's entries as its batches are admitted. Asking all nodes for the times in their metrics would have lost them at a restart, just when a silent sensor matters. Records read no clock, so the leader dates the batches with one small record at most every 5 s, whatever the number of sensors and nodes.
+
+## What stands in the way
+
+A bound token still learns totals: the numbers of cells and batches, the gaps between event ids, and a shared scan's score and hours. Rows between public hosts of no site are taken from any collector, and count in everyone's rules for crowded destinations.
