@@ -46,6 +46,10 @@ def test_a_filter_by_any_network_misses_none_of_their_findings(start_cluster: St
         reply = client.get(f"/v1/versions/latest/findings?{filters}")
         assert (reply["total"], "warning" in reply) == (total, is_doubtful), network
         assert bool(client.get(f"/v1/events?{filters}")["events"]) == bool(total), network
+    for network, total in (("fd77:1::/48", 0), ("fd77:1::/56", 0), ("fd77:1:0:100::/56", 1), ("fd77:2::/48", 1)):
+        assert len(client.findings(kind="port_scan", hide=f"{network}@north")) == total, network
+    client.add_known_good("fd77:1::/48@north")
+    eventually("the scan to end", lambda: not client.findings(kind="port_scan"))
 
 
 @pytest.mark.previous

@@ -9,6 +9,7 @@ Found by a model reading [sites.md](../sites.md). **Fixed: sites no longer merge
 - **Second fix.** From protocol 8, such a host keeps its site and gives up its address: its key has the site's number and a hash (`flows/sites.h`). Of the three, the address is the one that an analyst can supply, and a query by it finds the host. Two floods of the same size, one forged and one of real subnets, are the same input, so no rule can number only the real ones.
 - **Layouts that lost, on paper.** A hash in the subnet's 16 bits has no free numbers to use, and would merge about one pair among 400 subnets that each have a host `::1`. A second reserved /32 would change the meaning of addresses that earlier releases stored. The chosen keys lie under site number 0, which no release since 0.6.0 could store.
 - **Networks.** The hash keeps the first byte, and has 30 bits for the subnet by itself, so a /8, a /64 and a /96 or narrower are ranges of keys. Other networks are not, and a query says so. The `host` filter of findings silently missed these hosts too, so a forwarder lost their alerts. It now takes every hashed host that may lie in the network. `hide` and known-good entries take none, which also leaves a finding listed.
+- **By /48.** That is the usual size of a site's network, and its known-good entry did nothing for these hosts. Listing the hashes of its 65,536 subnets would take 2 MB for each entry, and excuse one stranger in 16,384. Before the layout was released, it became a hash of the /48 in 18 bits, the subnet's own 16, and 28 for the host. A /48 to a /64 is now one range, which has one stranger in 262,144. Two hosts of one subnet share a key 16 times as often as before, and a /96 to a /99 is no longer a range.
 - **During an upgrade** a batch with such a host gets 503, since older nodes would misread its key, and to store it with no site is this bug. A resend of a batch that 0.7.0 had stored got 409 after the upgrade, with the advice to use a new `seq`, since its keys had changed. A resend is now compared in both forms.
 - **Cost.** A site whose subnets all lie in unrelated, properly drawn /48s gets 61,439 of them, from 65,535.
 - **Tests.** The two of floods in `tests/test_sites.py`, and `SitesTest.KeepTheHostsOfFurtherSubnetsApart`.

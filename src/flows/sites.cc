@@ -14,17 +14,26 @@ constexpr uint64_t upper_half(uint64_t site, uint64_t subnet) {
 
 constexpr uint64_t subnet_of(Key key) { return key.high & 0xffff; }
 
-constexpr uint64_t kLowerHalf = 0xffff'ffff;
+constexpr uint64_t prefix_of(uint64_t subnet) { return subnet >> 16; }
+
+// Of a hashed key, below its subnet.
+constexpr int kHostBits = 28;
+constexpr uint64_t kHostMask = (uint64_t{1} << kHostBits) - 1;
 
 // Stored keys depend on it. Neighbours stay neighbours, and an address such as fd00::1 keeps its
 // end.
 constexpr Key hashed(uint64_t site, Key address) {
-  const uint64_t of_subnet =
-      (address.high >> 56 << 62 | mix(address.high) >> 2) & ~uint64_t{0xffff};
-  return {upper_half(0, site), of_subnet ^ ((address.low ^ mix(address.low >> 32)) & kLowerHalf)};
+  const uint64_t of_prefix =
+      (address.high >> 56 << 62 | mix(prefix_of(address.high)) >> 2) & ~uint64_t{0xffff};
+  const uint64_t of_host = (address.low ^ mix(address.low >> kHostBits)) & kHostMask;
+  return {upper_half(0, site), of_prefix ^ subnet_of(address) << kHostBits ^ of_host};
 }
 
-constexpr uint64_t prefix_of(uint64_t subnet) { return subnet >> 16; }
+// Whether it is a /48 to a /63.
+constexpr bool is_part_of_prefix(KeyRange addresses) {
+  const auto [first, last] = addresses;
+  return first.high != last.high && prefix_of(first.high) == prefix_of(last.high);
+}
 
 // Whether the ten digits that RFC 4193 wants random are mostly zeros, repeats or a count upwards,
 // as in fd00:: and fd12:3456:789a::. These are the prefixes that sites have in common. One random
@@ -220,7 +229,10 @@ std::vector<KeyRange> Sites::hashed_within(uint16_t site, KeyRange addresses) co
   };
   const uint64_t free_bits = first.low ^ last.low;
   std::vector<KeyRange> ranges;
-  if (first.high != last.high) {
+  if (is_part_of_prefix(addresses) && is_private(first) && first.high != 0) {
+    ranges.push_back(
+        around(hashed(site, first).low, (first.high ^ last.high) << kHostBits | kHostMask));
+  } else if (first.high != last.high) {
     for (const uint64_t byte : {0xfc, 0xfd, 0xfe}) {
       // Only the upper half of fe00::/8 is private.
       const Key start{byte << 56 | (byte == 0xfe ? uint64_t{1} << 55 : 0), 0};
@@ -229,8 +241,8 @@ std::vector<KeyRange> Sites::hashed_within(uint16_t site, KeyRange addresses) co
     }
   } else if (first.high == upper_half(0, 0)) {
     ranges.push_back(around(first.low, free_bits));
-  } else if (!numbered(site, first) && (free_bits == kAllOnes || free_bits <= kLowerHalf)) {
-    ranges.push_back(around(hashed(site, first).low, free_bits & kLowerHalf));
+  } else if (!numbered(site, first) && (free_bits == kAllOnes || free_bits <= kHostMask)) {
+    ranges.push_back(around(hashed(site, first).low, free_bits & kHostMask));
   }
   return ranges;
 }
@@ -238,9 +250,9 @@ std::vector<KeyRange> Sites::hashed_within(uint16_t site, KeyRange addresses) co
 std::vector<KeyRange> Sites::doubtful_keys_of(const Network& network) const {
   const uint16_t site = number_of(network.site);
   const auto [first, last] = network.addresses;
-  if (!is_private(first) || first.high == 0 || !hashed_within(site, network.addresses).empty()) {
-    return {};
-  }
+  if (!is_private(first) || first.high == 0) return {};
+  if (is_part_of_prefix(network.addresses)) return hashed_within(site, network.addresses);
+  if (!hashed_within(site, network.addresses).empty()) return {};
   const uint64_t free_bits = first.high == last.high ? 0 : kAllOnes >> 8;
   return hashed_within(site, {{first.high & ~free_bits, 0}, {first.high | free_bits, kAllOnes}});
 }

@@ -10,8 +10,8 @@
 // in a further subnet gets a *hashed* key:
 //
 //   high: kSiteMark (32 bits), zeros (16), the site's number (16)
-//   low:  the last 2 bits of the address's first byte, a hash of its subnet (30), and its last 32
-//         bits, mixed with a hash of the others
+//   low:  the last 2 bits of the address's first byte, a hash of its /48 (18), the next 16 bits,
+//         and its last 28. Each of those two parts is mixed with a hash of the bits before it.
 //
 // journal/sites.md has the reasons.
 
@@ -87,13 +87,12 @@ class Sites {
   // are at most about as many as the networks and subnets.
   std::vector<KeyRange> keys_of(std::vector<Network> networks) const;
 
-  // Whether keys_of() may lack hashed hosts of that network. It has them for a /8 or a wider one, a
-  // /64, and a /96 or a narrower one.
-  bool may_miss_hosts_of(const Network& network) const {
-    return !doubtful_keys_of(network).empty();
-  }
+  // Whether keys_of() may be wrong about the hashed hosts of that network. It is right for a /8 or
+  // a wider one, a /64, and a /100 or a narrower one. For a /48 to a /63 it has them all, and one
+  // in 262,144 of those of other /48s. For the rest it has none.
+  bool is_rough_for(const Network& network) const { return !doubtful_keys_of(network).empty(); }
 
-  // The hashed keys among which those are.
+  // The hashed keys among which those of such a network are.
   std::vector<KeyRange> doubtful_keys_of(const Network& network) const;
 
   // A key with its subnet's place in the order of addresses, in place of that subnet's number. Any

@@ -142,7 +142,7 @@ TEST_F(SitesTest, KeepTheHostsOfFurtherSubnetsApart) {
     }
   }
   const auto count = [&](std::string_view network) {
-    EXPECT_FALSE(sites_.may_miss_hosts_of(parse_network(network))) << network;
+    EXPECT_FALSE(sites_.is_rough_for(parse_network(network))) << network;
     return std::ranges::count_if(keys, [&](Key key) { return holds(network, key); });
   };
   for (const auto& [network, hosts] : std::map<std::string, int>{{"::/0", 0},
@@ -158,9 +158,17 @@ TEST_F(SitesTest, KeepTheHostsOfFurtherSubnetsApart) {
     EXPECT_EQ(count(network), hosts) << network;
   }
   for (const char* network : {"fd00::/48@a", "fd00::/80@a", "fe80::/10@b"})
-    EXPECT_TRUE(sites_.may_miss_hosts_of(parse_network(network))) << network;
+    EXPECT_TRUE(sites_.is_rough_for(parse_network(network))) << network;
+  for (const auto& [network, hosts] : std::map<std::string, int>{{"fd00::/48@a", 4},
+                                                                 {"fd00::/63@b", 4},
+                                                                 {"fd00:0:0:2::/63@a", 0},
+                                                                 {"fd00:0:1::/48@a", 0},
+                                                                 {"fc01::/56@a", 1}}) {
+    EXPECT_EQ(std::ranges::count_if(keys, [&](Key key) { return holds(network, key); }), hosts)
+        << network;
+  }
   // Stored keys depend on the hash.
-  EXPECT_EQ(shown(sent("a", "fd00::1")), "fff0:71de::4a9d:6c9b:83c9:1@a");
+  EXPECT_EQ(shown(sent("a", "fd00::1")), "fff0:71de::60a4:c069:e8e6:1@a");
 }
 
 TEST_F(SitesTest, TakeNoSitePastTheLast) {

@@ -140,10 +140,10 @@ json::object CellFilter::describe(Version version, tensor::Times read,
   }
   for (const std::vector<flows::Network>& networks : networks_) {
     const auto it =
-        std::ranges::find_if(networks, std::bind_front(&flows::Sites::may_miss_hosts_of, &sites));
+        std::ranges::find_if(networks, std::bind_front(&flows::Sites::is_rough_for, &sites));
     if (it == networks.end()) continue;
-    warn(fields, fmt::format("site {} has too many subnets, so hosts of the latest are found only "
-                             "by their address, their /64 or a whole /8",
+    warn(fields, fmt::format("site {} has too many subnets, so hosts of the latest are found "
+                             "exactly only by their address, their /64 or a whole /8",
                              it->site));
     break;
   }
