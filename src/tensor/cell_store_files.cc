@@ -143,7 +143,8 @@ void CellStore::seal(std::shared_ptr<const CellFile> file, Stamp stamp, Times wi
   CellStore filed = blank();
   const auto has_file = [&](const Tile& blank) {
     const Extents& held = tiles_[tile_at(tiles_, blank.range.first)].extents;
-    return std::ranges::any_of(held, [&](const ExtentPointer& it) { return it->file() == file; });
+    return std::ranges::any_of(
+        held, [&](const ExtentPointer& it) { return it->file() == file && it->stamp() >= stamp; });
   };
   std::erase_if(filed.tiles_, has_file);
   if (const std::vector<Range> parts = filed.parts_to_attach(*file, ranges); !parts.empty())

@@ -121,7 +121,8 @@ bool SavedFiles::should_swap_in(const FilePart& part, const CellStore& store) co
     uint64_t elsewhere = 0;
     for (const auto& extent : tile.extents_meeting(part.region.times)) {
       const std::array range{extent->range()};
-      if (reader_of(*extent).identity() == part.file.identity) {
+      // Changes that came to nothing give the same file again, and leave memory only by a swap.
+      if (reader_of(*extent).identity() == part.file.identity && extent->stamp() >= part.through) {
         in_file += extent->nonzeros();
         lacking = difference(lacking, range);
       } else if (!intersection(lacking, range).empty()) {

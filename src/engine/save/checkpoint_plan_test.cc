@@ -469,6 +469,16 @@ TEST_F(Sealing, ManyLateRowsHaveABinSealedAgain) {
   EXPECT_EQ(to_seal(), Bins{2});
 }
 
+// resealing_never_ends
+TEST_F(Sealing, ChangesThatCameToNothingHaveABinSealedAgainOnlyOnce) {
+  save_and_swap();
+  disks_.add(2, 20'000, 0);
+  EXPECT_EQ(to_seal(), Bins{2});
+  save_and_swap();
+  EXPECT_EQ(to_seal(), Bins{});
+  EXPECT_TRUE(disks_.is_restorable());
+}
+
 // The one store has the files of all three writers, as the heir of the other two would.
 TEST_F(Sealing, TheFilesOfAbsentNodesAreNotSealedAgainButLateRowsAre) {
   disks_.add(1, 60'000, 1, 1'000'000);
