@@ -1,5 +1,7 @@
 # Surveys that follow the change
 
+[One pass for a full survey](one-pass-surveys.md) has the later design of the pass.
+
 ## The problem
 
 A full survey read every cell and sent every nominee, whatever had changed. It was 8.5 of the 9 MB that 100 entries cost on 16 nodes, and 1,047 ns an entry in a profile of nine.

@@ -100,7 +100,7 @@ A model that had written none of this tried it on the real programs.
 
 **An attack passed for routine once the passes before it had expired.** The window takes its oldest pass for the audit's own targets. With 72 hours, 200 new hosts in hour 74 fell from a score of 0.81 to 0.17 in hour 120, with a history or without, though their cells had a day left. A window of a day showed it too, since an old pass lingers until the next has come. The book knew better, but gave way to the window. It now does so only if the window has a pass from 20 hours before the new targets. An audit that really grows can so stay new up to 18 hours longer, with a window of one to two days.
 
-That leaves 40 hosts with the oldest pass and 40 with the next (`Routine.DISABLED_NewHostsOfTheWindowsOldestPassAddUp`). The book's counts cannot say which were repeated, so to go by them would keep an audit that gains 30 lasting hosts a day new for good. The survey should tell the book how many targets only one day has, the oldest pass included. Neither was built.
+That leaves 40 hosts with the oldest pass and 40 with the next (`Routine.NewHostsOfTheWindowsOldestPassAddUp`). The book's counts cannot say which were repeated, so to go by them would keep an audit that gains 30 lasting hosts a day new for good. The survey should tell the book how many targets only one day has, the oldest pass included. That was built later, as `ScanMemory::has_strays`: a scan that the book knows to have widened stays new while 64 of its targets have only one day. `Routine.AnAuditThatGainsLastingHostsEachDayStaysOne` guards the other side.
 
 **Held clients were read in every full survey.** Eight batches of one row, beside 1,000 held clients with 230,000 cells, took 2.17 and 2.20 processor seconds. 0.7.0, which lists none of them, took 0.16. The root now keeps each recount until its source changes: 1.18 and 0.97. The rest was not profiled. Held distributed scans are still read each time.
 
@@ -114,4 +114,4 @@ These held:
 
 A source with 20,000 other pairs joined a sweep on a quiet port, however many ports it used. It joined none on its busy port, and no scan of a host's ports, with a share of 19 targets. That is the rule on shares and no cap, but it makes the bug's fix narrower than it sounds, so the manual now has it among the limits.
 
-Of the three inputs that the cells cannot decide, the first two are sound. So is the third, but "left out" is not its safe side: an attack that comes with its probe in one batch and one bin is missing from the scan's flows.
+Of the three inputs that the cells cannot decide, the first two are sound. So is the third, but "left out" is not its safe side: an attack that comes with its probe in one batch and one bin is missing from the scan's flows. Such a pair now counts if the window has an older bin, which shows that it was not in use before. To count it in the oldest bin too would bring lasting ordinary use into scans, and two tests of `Held` failed so. The oldest bin is the root's own, which saves a message.

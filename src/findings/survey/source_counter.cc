@@ -141,12 +141,14 @@ void add_addresses(const Bundle& bundle, const BusyHosts& busy, const Terms& ter
     chosen.push_back(&it);
     ++ports[it.host];
   }
+  const size_t before = addresses.all.size();
   for (const Fibre* it : chosen) {
     if (ports[it->host] <= kPolicy.most_fibres_of_address &&
         !terms.known_good.excuses_call(bundle.source, bundle.host_of(*it), bundle.port_of(*it)))
       addresses.all.push_back(Track::of(bundle, *it));
   }
-  if (!chosen.empty() && !bundle.is_whole)
+  constexpr size_t kAddedAtOnce = 1 << 14;
+  if (addresses.all.size() / kAddedAtOnce > before / kAddedAtOnce)
     addresses.keep_likeliest(bundle.source, terms.bin_seconds);
 }
 

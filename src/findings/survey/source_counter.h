@@ -57,8 +57,7 @@ inline bool may_be_address(const Bundle& bundle, const Fibre& fibre, const BusyH
                                 has_site ? circle_of(bundle.source, bundle.host_of(fibre)) : 0);
 }
 
-// Adds the bundle's fibres that may be part of a moving beacon. Unless it is whole, only the
-// likeliest are kept.
+// Adds the bundle's fibres that may be part of a moving beacon. Of many it keeps the likeliest.
 void add_addresses(const Bundle& bundle, const BusyHosts& busy, const Terms& terms,
                    Addresses& addresses);
 
