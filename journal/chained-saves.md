@@ -32,6 +32,8 @@ One hour of 12M entries in eight saves, on one thread. The tiles shared no keys,
 | The round's runs as they lie in memory | They are hardly smaller than the log, and need the dictionaries |
 | Shared keys in a chain | On paper, one byte in nine, for another pass, and each heir would read every list |
 
+A load keeps several bins busy. One chain first came to span four of them, and the first seal then had the other three written whole as well. So a period that could be cut in three gets no chain.
+
 ## Sealing
 
 | Change | Gain |
@@ -44,3 +46,21 @@ One hour of 12M entries in eight saves, on one thread. The tiles shared no keys,
 
 We expected the writer to take half the time. **It gained a tenth.** A cell still takes about 130 ns: unpacking 20, sorting 22, encoding 15, its index 18, its digest 14, and numbering the labels 18.
 All of these follow from the format, which orders cells by position and numbers labels by frequency. A file in the store's own order would need neither the numbering nor the sort, but every reader of files relies on both.
+
+## In a node
+
+Nanoseconds an entry by `bench/stages.py`, with seed 911 and one timed hour. These are single runs on four cores of an overloaded machine, and other stages changed too.
+One node had `--window 50M --threads 4 --rate 400000`. Nine had `--window 40M --threads 1 --rate 200000`, and one of them was killed in the later run.
+
+| | One node: before | After | Nine: before | After | Floor |
+|---|---|---|---|---|---|
+| Apply and merge | 296 | 222 | 369 | 293 | 50 |
+| Saves | 472, which sealed two bins | 212, which sealed one | 639 | 453 | 50 |
+| Of that: writing a sealed file, for one bin | 168 | 126 | 272 | 151 | |
+| Of that: the open bin and the model | 71 | 47 | 178 | 106 | |
+| Packing a batch, and delivery | 105 | 60 | 234 | 143 | 40 |
+| The peak of the disks, bytes a nonzero | 15.8 | 15.1 | 26.6 | 25.1 | |
+
+A run of nine before merges were kept apart peaked at 27.6. The heirs of the killed node had its cells back after 0.57 s.
+At this size an hour has four saves, so the chain gains less than it would with nine. **Every floor is missed, by four to nine times for the first two rows.**
+Nine nodes also spend 180 ns on storing fragments, over half of it in syncs. That follows the stripes a second, and not the entries.
