@@ -1,5 +1,8 @@
 #include "cp/update/round.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <hwy/targets.h>
+
 #include <Eigen/LU>
 
 #include "cp/algebra.h"
@@ -89,6 +92,54 @@ TEST_P(RoundTest, FollowsTheRuleForAnOpenBinThatHardlyGrows) {
   tensor::Entries changes = block(0, 3, 0.03);
   changes.append(noise(200, 2, 400, 9));
   expect_the_rule(warmed_up(GetParam()), changes);
+}
+
+// Four hours, and rows for the other keys below 400 in which a third of the entries are nonzero.
+Model random_model(Settings settings) {
+  Model model = empty_model(settings);
+  std::mt19937_64 random(settings.rank);
+  PerMode grams;
+  for (int mode = 0; mode < 4; ++mode) {
+    std::vector<Key> keys;
+    tensor::Matrix rows(mode == kTime ? 4 : 400, settings.rank);
+    for (size_t i = 0; i < rows.rows(); ++i) {
+      keys.push_back(key(i));
+      for (float& entry : rows.row(i)) {
+        const float size = (random() % 100 + 30) / (random() % 2 == 0 ? 10.0F : -10.0F);
+        entry = mode == kTime || random() % 3 == 0 ? size : 0;
+      }
+    }
+    model.rows = model.rows.with(mode, keys, rows);
+    grams.push_back(tensor::gram(rows));
+  }
+  model.summary.grams = flattened(grams);
+  return model;
+}
+
+TEST(Round, FollowsTheRuleAtAnyRankOnEachKindOfProcessor) {
+  const absl::Cleanup restore = [] { hwy::SetSupportedTargetsForTest(0); };
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  tensor::Entries changes = noise(300, 4, 400, 9);
+  std::ranges::fill(changes.counts, 3e7);  // So large that no entry of a row is negligible.
+  for (const int rank : {32, 45, 128}) {
+    const Context context{team, placement, {.rank = rank}};
+    const Model model = random_model(context.settings);
+    const PerMode before = dense(model.summary, model.rows);
+    const PerMode wanted = by_the_rule(before, changes);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      SCOPED_TRACE(fmt::format("rank {} on {}", rank, hwy::TargetName(target)));
+      hwy::SetSupportedTargetsForTest(target);
+      const Model next = round(context, model, tensor::Cells::of(changes, tensor::Values::kCount));
+      const PerMode found = dense(next.summary, next.rows);
+      const PerMode grams = unflattened(next.summary.grams, rank);
+      for (int mode = 0; mode < 4; ++mode) {
+        EXPECT_LT((found[mode] - wanted[mode]).norm(), 0.005 * (wanted[mode] - before[mode]).norm());
+        EXPECT_TRUE(grams[mode].isApprox(found[mode].transpose() * found[mode], 1e-5)) << mode;
+      }
+    }
+    hwy::SetSupportedTargetsForTest(0);
+  }
 }
 
 TEST_P(RoundTest, GivesEveryLabelARowAndLeavesTheOthers) {
