@@ -278,7 +278,8 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
 Model check_hosts(Context context, Model model, const tensor::Cells& all) {
   const UpdatePolicy& policy = *context.settings.update;
   model.upkeep.unchecked = 0;
-  if (!model.upkeep.is_suspect && model.upkeep.loud_drift < policy.most_loud_drift) {
+  if (!owes_rows(model) && !model.upkeep.is_suspect &&
+      model.upkeep.loud_drift < policy.most_loud_drift) {
     const uint64_t seed = mix(std::bit_cast<uint64_t>(model.summary.energy));
     const double apart =
         std::max({model.upkeep.read_sources / policy.sampled_rows, policy.least_apart,

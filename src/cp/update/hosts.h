@@ -21,7 +21,8 @@ Model rejudge(Context context, Model model, const tensor::Cells& all);
 // rejudges. If the rows are owed, it begins with the other modes but time.
 Model solve_hosts(Context context, Model model, const tensor::Cells& all);
 
-// Does that if a sample calls for it, or what rounds and flushes have noted in `model.upkeep`.
+// Does that if the rows are owed, or a sample calls for it, or what rounds and flushes have noted
+// in `model.upkeep`.
 Model check_hosts(Context context, Model model, const tensor::Cells& all);
 
 // Local. Whether any flush may read all cells.

@@ -1,8 +1,8 @@
 #pragma once
 
 // The changes that wait (waiting.h) live only in memory, so a model that was regrouped or read from
-// a disk may have forgotten some. Its rows are then *owed*: the first flush that is given all cells
-// solves them from those, and until then awaits_flush() holds. All of this is local.
+// a disk may have forgotten some. Its rows are then *owed*: a flush that is given all cells calls
+// for the hosts to be solved from those, and until then awaits_flush() holds. All of this is local.
 
 #include <cmath>
 

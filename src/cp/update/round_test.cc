@@ -134,7 +134,8 @@ TEST(Round, FollowsTheRuleAtAnyRankOnEachKindOfProcessor) {
       const PerMode found = dense(next.summary, next.rows);
       const PerMode grams = unflattened(next.summary.grams, rank);
       for (int mode = 0; mode < 4; ++mode) {
-        EXPECT_LT((found[mode] - wanted[mode]).norm(), 0.005 * (wanted[mode] - before[mode]).norm());
+        EXPECT_LT((found[mode] - wanted[mode]).norm(),
+                  0.005 * (wanted[mode] - before[mode]).norm());
         EXPECT_TRUE(grams[mode].isApprox(found[mode].transpose() * found[mode], 1e-5)) << mode;
       }
     }

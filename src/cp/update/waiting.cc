@@ -276,14 +276,13 @@ Flushed flush_rows(Context context, const Model& frozen, const Cells* all) {
       context, base, changes, reading,
       {period, waiting.books.totals.changed / std::max(period, std::numeric_limits<double>::min()),
        residual_energy(frozen.summary)});
-  if (owes_rows(after) && all != nullptr && !is_doubtful(after.summary))
-    after = solve_hosts(context, after, *all);
   // A flush that a pause has brought on must cost no more than its few changes do.
-  bool calls_for_hosts = false;
+  bool is_due = owes_rows(after);
   if (after.upkeep.unchecked >= policy.largest_batch * period || has_leapt(frozen)) {
     after.upkeep.unchecked = 0;
-    calls_for_hosts = all != nullptr && may_check_hosts(context, after);
+    is_due = true;
   }
+  const bool calls_for_hosts = is_due && all != nullptr && may_check_hosts(context, after);
   return {frozen, std::move(after), context.placement,
           affordable_patience(context, frozen, changes), calls_for_hosts};
 }
