@@ -1,5 +1,7 @@
 # The hops of a calm round
 
+Signed models have since got [one sum too](cheaper-rounds.md#one-sum-for-signed-models).
+
 ## The problem
 
 [At 1,000 nodes](thousand-nodes.md#1000-nodes-on-167-machines) even the quickest round took 1 s, because it was some 80 messages in a row, and each waits for the busiest machine.

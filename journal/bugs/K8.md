@@ -130,3 +130,15 @@ These are wrong rows on `many-campaigns` at 5M cells, over 80 versions in a row.
 
 **Still open:** the sources are no better, so 99% at every version is still missed. Solving the hosts in every flush, with more restless destinations and more faint peers, left 1.5% of them wrong at worst over 49 versions, as without it.
 [Stepping all restless rows](model_tolerances.md) in each round left 1.7%. The expected failure is `test_99_percent_of_the_hosts_have_their_rows_at_every_version`.
+
+## After 0.7.0
+
+It is still open, and no fix was tried. The expected failure's stream had 2.4% of wrong sources at worst, and 0.7% of destinations.
+
+Listing each version shows that solving more often cannot do. One solve ended with no row of either mode 6% off. Four rounds later, when it was joined, 0.7% of the sources were over 10% off, and five rounds after that 1.3%, though two more solves had begun.
+The likely cause is that a light source's row is little but the entry of its one server, which moves against its column within a round. Following that takes the old cells of that server, so the round's cost and bytes would follow the tensor, which the method forbids.
+
+**Larger tensors can be worse than we had said.** At 45M cells of `many-campaigns` (seed 6101), with no full refresh for an hour of the stream, up to 5.8% of the sources and 1.6% of the destinations were wrong. There all cells are read only once in 10% of growth.
+On the standard stream of that size it was under 0.1% and 0.2%.
+
+Rows that are owed after a failure are now solved by the hosts' own job, so no round waits for that pass.
