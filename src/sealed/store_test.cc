@@ -464,6 +464,20 @@ TEST_F(SealedStore, AnOverlayIsAdoptedAboveTheSameFileWithoutReadingIt) {
   EXPECT_EQ(heir.digest(), store_.digest());
 }
 
+// An overlay may repeat counts that have not changed. Saves would then never stop sealing them.
+TEST_F(SealedStore, TheSameFileUnderALaterStampFreesChangesThatCameToNothing) {
+  store_.apply(late_, 1);
+  const auto file = written(store_);
+  const Bytes overlay = store_.encode(0, {}, 0);
+  store_.seal(file, 1);
+  store_.adopt(std::array{CellStore::Part{{}, overlay}});
+  ASSERT_GT(store_.unsealed(), 0);
+  const uint64_t digest = store_.digest();
+  store_.seal(file, 2);
+  EXPECT_EQ(store_.unsealed(), 0);
+  EXPECT_EQ(store_.digest(), digest);
+}
+
 TEST_F(SealedStore, AnOverlaySetsItsCountsAboveAnotherFile) {
   seal();
   CellStore heir = store_;
