@@ -63,8 +63,13 @@ struct Verdict {
 class Checker {
  public:
   Checker(Context context, const Model& model, const tensor::Cells& all,
-          const tensor::Cells& recent, uint64_t seed)
-      : context_(context), model_(model), all_(all), recent_(recent), seed_(seed) {}
+          const tensor::Cells& recent, uint64_t seed, std::optional<Key> whole_from)
+      : context_(context),
+        model_(model),
+        all_(all),
+        recent_(recent),
+        seed_(seed),
+        whole_from_(whole_from) {}
 
   Checked run() {
     take_census();
@@ -135,10 +140,12 @@ class Checker {
   // Scouts of whole bins would take an old decisive pattern for a new one.
   Plan make_plan() const {
     const Debt debt = this->debt();
-    const double open_share = census_.open_nonzeros / std::max(census_.nonzeros, 1.0);
-    Plan plan{.may_look = census_.nonzeros == summary_.nonzeros && !debt.omits_decisive_pattern()};
+    const double open_share = census_.open_nonzeros / std::max<double>(summary_.nonzeros, 1);
+    const bool may_read = !debt.omits_decisive_pattern();
+    Plan plan{.may_look = may_read && !whole_from_ && census_.nonzeros == summary_.nonzeros};
+    const bool has_open_bins = whole_from_ ? may_read && first_open_ >= whole_from_ : plan.may_look;
     plan.of_open_bins =
-        plan.may_look && first_open_ && !watch_.holds_changes && open_share <= policy_.most_open;
+        has_open_bins && first_open_ && !watch_.holds_changes && open_share <= policy_.most_open;
     const bool is_due =
         sweep_due(summary_) && !(plan.of_open_bins && probe_may_do_for_a_look(debt));
     const bool has_outgrown_bins = watch_.figures.open && open_share > policy_.most_open;
@@ -207,7 +214,9 @@ class Checker {
     const std::vector<double> open = watch_.figures.open.value_or(OpenBins()).finds.energies;
     const bool may_hold_campaign = !open.empty() && open[0] >= policy_.campaign * weakest();
     verdict_.calls_for_look = is_high || (is_due && (!plan.may_look || may_hold_campaign));
-    if (verdict_.calls_for_look && !plan.may_look) verdict_.refresh = Urgency::kPressing;
+    // A look that only waits for files will tell whether a refresh is needed.
+    if (verdict_.calls_for_look && !plan.may_look && !whole_from_)
+      verdict_.refresh = Urgency::kPressing;
     if (is_due && !verdict_.calls_for_look) note_look(debt);
   }
 
@@ -295,6 +304,7 @@ class Checker {
   const tensor::Cells& all_;
   const tensor::Cells& recent_;
   const uint64_t seed_;
+  const std::optional<Key> whole_from_;
   Team& team_ = context_.team;
   const Settings& settings_ = context_.settings;
   const CheckPolicy& policy_ = settings_.search->check;
@@ -309,8 +319,8 @@ class Checker {
 }  // namespace
 
 Checked check_model(Context context, const Model& model, const tensor::Cells& all,
-                    const tensor::Cells& recent, uint64_t seed) {
-  return Checker(context, model, all, recent, seed).run();
+                    const tensor::Cells& recent, uint64_t seed, std::optional<Key> whole_from) {
+  return Checker(context, model, all, recent, seed, whole_from).run();
 }
 
 Model with_check(Model live, const Checked& checked) {

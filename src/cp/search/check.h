@@ -22,11 +22,12 @@ struct Checked {
   bool has_looked = false;
 };
 
-// `all` are this member's cells as of the model, or none if it lacks some of its files. `recent`
-// are the changes that its watch lacks. Whatever the outcome, the new watch has those. Changes that
-// are missing stay booked until a look. Collective.
+// `all` are this member's cells as of the model. Given `whole_from`, only those from that time on
+// can be read, as after a recovery, so that it only probes. `recent` are the changes that its watch
+// lacks. Whatever the outcome, the new watch has those. Changes that are missing stay booked until
+// a look. Collective.
 Checked check_model(Context context, const Model& model, const tensor::Cells& all,
-                    const tensor::Cells& recent, uint64_t seed);
+                    const tensor::Cells& recent, uint64_t seed, std::optional<Key> whole_from = {});
 
 // The live model with the check of an earlier state of it. Local.
 Model with_check(Model live, const Checked& checked);

@@ -331,6 +331,26 @@ TEST(OpenBins, AProbeClearsNoiseWithOrWithoutTheOldCells) {
   }
 }
 
+// A recovery makes a look due, which must wait for the old cells.
+TEST(OpenBins, AreScoutedWholeAfterARecoveryIfNoneOfThemIsDeferred) {
+  for (const uint64_t whole_from : {kHours, kHours + 1}) {
+    Replay replay = with_open_hour(1);
+    SoloTeam team;
+    const auto placement = partition::Placement::even(team.members(), 1);
+    const Context context{team, placement, {.rank = 2, .factors = tested_kind()}};
+    Replay::Member& member = replay.members()[0];
+    replay.round(noise(10'000, kHours, 400'000, 100));
+    call_for_sweep(member.model.summary);
+    const Checked checked =
+        check_model(context, member.model, member.store.cells({.first = key(whole_from)}),
+                    member.recent.back(), 1, key(whole_from));
+    EXPECT_FALSE(checked.has_looked);
+    EXPECT_EQ(checked.watch->held.empty(), whole_from == kHours);
+    EXPECT_NE(checked.watch->refresh, Urgency::kPressing);
+    EXPECT_EQ(need(with_check(member.model, checked).summary), Need::kRefreshSoon);
+  }
+}
+
 TEST(OpenBins, AScanThatCreepsInAmongLightLabelsNeverBreaksThePromise) {
   for (const size_t members : {1, 3}) {
     const Replay start = with_open_hour(members);

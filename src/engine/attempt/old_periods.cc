@@ -190,6 +190,14 @@ void OldPeriods::join(Times times, const CellStore& cells, CellStore& store) {
 
 bool OldPeriods::has_cold() const { return std::ranges::any_of(periods_, &Period::is_cold); }
 
+Key OldPeriods::whole_from() const {
+  Key first;
+  for (const Period& period : periods_) {
+    if (period.is_cold) first = ledger::key_after(period.times.last);
+  }
+  return first;
+}
+
 void OldPeriods::end_deferral() {
   check(!defers_any(), "all that was deferred is joined");
   for (Period& period : periods_) period.is_cold = false;

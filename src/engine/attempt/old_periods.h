@@ -53,6 +53,9 @@ class OldPeriods {
   bool has_cold() const;
   void end_deferral();
 
+  // No member defers anything from this time on.
+  Key whole_from() const;
+
  private:
   struct Period {
     tensor::Times times;

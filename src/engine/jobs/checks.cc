@@ -111,9 +111,10 @@ bool Checks::finish() {
 
 cp::Checked check_share(const Attempt& attempt, Team& team, const Share& share,
                         const cp::Model& model, const tensor::Cells& recent) {
-  const tensor::Cells all = share.lacks_files ? tensor::Cells() : share.store.cells();
-  return cp::check_model(attempt.context(team, *share.placement), model, all, recent,
-                         mix(share.through));
+  return cp::check_model(
+      attempt.context(team, *share.placement), model, share.store.cells(), recent,
+      mix(share.through),
+      share.lacks_files ? std::optional(share.old_periods.whole_from()) : std::nullopt);
 }
 
 }  // namespace tidecp::engine
