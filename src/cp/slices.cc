@@ -80,7 +80,7 @@ void Slices::add(const tensor::Cells& cells) {
   const auto scale = static_cast<float>(1 / std::sqrt(unit_));
   const std::vector<tensor::Stretch> stretches = tensor::stretches_of(cells);
   std::vector<Sums> lanes(
-      std::clamp<size_t>(cells.pieces() / (cells.label_count() + 1), 1, thread_count()),
+      std::clamp<size_t>(cells.pieces() / (3 * cells.label_count() + 1), 1, thread_count()),
       Sums(time));
   lanes[0] = std::move(sums_);
   tensor::parallel_if_large(cells.pieces(), lanes.size(), [&](size_t lane, int /*slot*/) {
