@@ -103,7 +103,7 @@ class Refresher {
     if (!team_.agree(model->watch->refresh != Urgency::kPressing && room_used(model->summary) == 0))
       return std::nullopt;
     if (team_.is_root()) spdlog::debug("{:.3f} of the energy expired with no sweep", gone);
-    return Refreshed{model, model->summary.accounts, model->watch, /*is_swept=*/false};
+    return Refreshed{*std::move(model), /*is_swept=*/false};
   }
 
  private:
@@ -233,10 +233,11 @@ Refreshed Refresher::sweep(bool expired) {
   expect_shape(summary, context_.settings);
 
   swept.model = ready_for_rounds(context_, swept.model, frozen_, all_);
-  if (effort_.small) return {swept.model, summary.accounts};
+  if (effort_.small) return {swept.model};
   watch.base = {summary, swept.model.rows};
   watch.shares = shares_of(summary);
-  return {swept.model, summary.accounts, std::make_shared<Watch>(std::move(watch))};
+  swept.model.watch = std::make_shared<const Watch>(std::move(watch));
+  return {swept.model};
 }
 
 // Runs a refresh at a scale at which the kernels see every value as it is.
@@ -245,9 +246,8 @@ Refreshed sweep_at_scale(Context context, const Model& frozen, const tensor::Cel
   double energy = all.energy();
   context.team.sum({&energy, 1});
   if (is_outsize(energy)) {
-    const Model model = magnified(
-        *Refresher(context, shrunk(frozen), shrunk(all), seed).sweep(/*expired=*/false).model);
-    return {model, model.summary.accounts};
+    return {magnified(
+        Refresher(context, shrunk(frozen), shrunk(all), seed).sweep(/*expired=*/false).model)};
   }
   // Once the outsize cells are gone, the rows are still a start, at any scale.
   const Model start = is_magnified(frozen.summary) ? shrunk(frozen) : frozen;
@@ -255,20 +255,6 @@ Refreshed sweep_at_scale(Context context, const Model& frozen, const tensor::Cel
 }
 
 }  // namespace
-
-Refreshed refresh(Context context, const Model& frozen, const tensor::Cells& all,
-                  const tensor::Cells& recent, uint64_t seed, Report report,
-                  absl::FunctionRef<void()> before_sweep) {
-  const Checked checked = check_model(context, frozen, all, recent, seed);
-  if (checked.reading) report(*checked.reading);
-  const Model model = with_check(frozen, checked);
-  if (context.team.agree(checked.watch && checked.watch->refresh == Urgency::kNone &&
-                         need(model.summary) == Need::kNothing)) {
-    return {std::nullopt, checked.accounts, checked.watch};
-  }
-  before_sweep();
-  return full_refresh(context, model, all, seed);
-}
 
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
                        uint64_t seed) {
@@ -284,15 +270,14 @@ Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cell
 
 Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
                const tensor::Cells& changes_since_frozen) {
-  if (!refreshed.model) return with_check(live, {refreshed.accounts, refreshed.watch});
-  Model model = *refreshed.model;
+  Model model = refreshed.model;
   model.rows = factors::redeal(context.team, model.rows, context.placement);
   model.patience = live.patience;
   model = absorb(context, model, changes_since_frozen);
   uint64_t& doubts = model.summary.accounts.now.doubts;
   doubts = std::max(doubts, live.summary.accounts.now.doubts);
   model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);
-  model.watch = refreshed.watch;
+  model.watch = refreshed.model.watch;
   if (need(model.summary) != Need::kRefreshNow) model.shown.reset();
   return model;
 }

@@ -1,35 +1,19 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
+// A full refresh sweeps all cells of a frozen model, and searches for a better one. These functions
+// are collective. `all` are this member's cells as of that model, and `seed` is the same on every
+// member.
 
-#include <optional>
-
-#include "cp/gate.h"
-#include "tensor/cells.h"
+#include "cp/watch.h"
 
 namespace tidecp::cp {
 
 // One member's share of a refresh's result.
 struct Refreshed {
-  // The model of the frozen cells. Absent, on every member, after a probe or a look.
-  std::optional<Model> model;
-  Accounts accounts;  // The frozen model's, as the refresh settled them.
-  std::shared_ptr<const Watch> watch;
-  bool is_swept = model.has_value();  // Whether it was a full refresh.
+  Model model;           // Of the frozen cells.
+  bool is_swept = true;  // Unless cells have expired with no sweep.
 };
 
-using Report = absl::FunctionRef<void(Reading)>;
-
-// Checks the frozen model against its cells, and improves it if that pays. `all` are this member's
-// cells as of that model, and `recent` its changes since the previous refresh's frozen model. If
-// many of those are missing, it reads `all` instead. `seed` is the same on every member. If it
-// measures the frozen model on its way, it reports that at once, for the live model's sake. It
-// also tells when it has become a full one.
-Refreshed refresh(
-    Context context, const Model& frozen, const tensor::Cells& all, const tensor::Cells& recent,
-    uint64_t seed, Report report = [](Reading) {}, absl::FunctionRef<void()> before_sweep = [] {});
-
-// The same, but always a full one.
 Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells& all,
                        uint64_t seed);
 
@@ -37,11 +21,11 @@ Refreshed full_refresh(Context context, const Model& frozen, const tensor::Cells
 struct Expired {
   Key first_kept;
   absl::FunctionRef<tensor::Cells()> cells;  // Gives this member's.
-  const tensor::Cells& recent;               // As for refresh(), but only those that stay.
+  const tensor::Cells& recent;               // As for check_model(), but only those that stay.
 };
 
-// The refresh that takes over once those are gone. `kept` are the others. It always makes a model,
-// and is a full one unless they are a small part of a large tensor. See expiry.h.
+// The refresh that takes over once those are gone. `kept` are the others. It is a full one unless
+// they are a small part of a large tensor. See expiry.h.
 Refreshed refresh_after_expiry(Context context, Model frozen, const tensor::Cells& kept,
                                const Expired& expired, uint64_t seed);
 

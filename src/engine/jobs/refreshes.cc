@@ -111,7 +111,7 @@ void Refreshes::start(uint64_t seed) {
     const cp::Refreshed refreshed =
         expiry ? refresh_after(*expiry, context, frozen, attempt.settings, seed)
                : cp::full_refresh(context, frozen.model, frozen.store.cells(), seed);
-    send_ahead(attempt, team, refreshed.model.value().rows);
+    send_ahead(attempt, team, refreshed.model.rows);
     return refreshed;
   };
   worker_.start(job_, cancellation_.allow(std::move(refresh)), Priority::kBackground,
@@ -144,7 +144,6 @@ void Refreshes::replay() {
     if (cp::can_check(model))
       model = cp::with_check(model, check_share(attempt, team, live, model, changes));
     send_ahead(attempt, team, model.rows);
-    refreshed.watch = model.watch;
     refreshed.model = std::move(model);
     return std::optional(refreshed);
   };

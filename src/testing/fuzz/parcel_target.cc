@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "cp/search/check.h"
 #include "cp/search/refresh.h"
 #include "cp/update/round.h"
 #include "net/teams.h"
@@ -59,14 +60,15 @@ void prepare(Team& team, Tape& tape) {
   store.recut(std::vector<Range>{{0, ~Position{0}}});
   const tensor::Cells first = store.apply(std::vector{sample_flows(12, team.seat())});
   const cp::Model model = cp::round(context, cp::empty_model(context.settings), first);
-  tape.model = cp::refresh(context, model, store.cells(), first, 1).model.value();
+  tape.model = cp::full_refresh(context, model, store.cells(), 1).model;
   tape.changes = store.apply(std::vector{sample_flows(8, 10 + team.seat())});
   tape.cells = store.cells();
 }
 
 void compute(Team& team, const Tape& tape) {
   const cp::Model model = cp::round(context_of(team), tape.model, *tape.changes);
-  cp::refresh(context_of(team), model, *tape.cells, *tape.changes, 2);
+  cp::check_model(context_of(team), model, *tape.cells, *tape.changes, 2);
+  cp::full_refresh(context_of(team), model, *tape.cells, 2);
 }
 
 std::array<Tape, kSceneNodes> record() {

@@ -31,14 +31,12 @@ void print_quality(const Outcome& o) {
 void print_costs(const Costs& costs) {
   const double entries = costs.entries;
   const double refreshes = costs.probes.cpu_seconds + costs.looks.cpu_seconds +
-                           costs.checks.cpu_seconds + costs.sweeps.cpu_seconds +
-                           costs.catch_ups.cpu_seconds;
+                           costs.sweeps.cpu_seconds + costs.catch_ups.cpu_seconds;
   fmt::print("  an entry: store {:.2f} us", 1e6 * costs.store.cpu_seconds / entries);
   for (const auto& [name, cost] : {std::pair("rounds", costs.rounds),
                                    {"flushes", costs.flushes},
                                    {"probes", costs.probes},
                                    {"looks", costs.looks},
-                                   {"checks", costs.checks},
                                    {"expiries", costs.expiries},
                                    {"full refreshes", costs.sweeps},
                                    {"catch-ups", costs.catch_ups}}) {

@@ -61,7 +61,7 @@ void Replay::ingest(const tensor::Entries& batch) {
   if (refreshing_ && costs_.rounds.calls >= due_round_ && costs_.entries >= due_entries_) {
     finish_refresh();
   }
-  if (members_[0].refreshed.model && cp::need(summary()) == cp::Need::kRefreshNow) check();
+  if (refreshing_ && cp::need(summary()) == cp::Need::kRefreshNow) check();
   costs_.waits += cp::need(summary()) == cp::Need::kRefreshNow;
   while (cp::need(summary()) == cp::Need::kRefreshNow) {
     if (!refreshing_) start_refresh();
@@ -126,10 +126,19 @@ void Replay::finish_flush() {
 void Replay::start_refresh() {
   const bool expiring = must_expire();
   while (must_expire()) window_start_ = *bins_.erase(bins_.begin());
+  if (const cp::Model& model = members_[0].model; !expiring && cp::can_check(model)) {
+    check();
+    if (model.watch->refresh == cp::Urgency::kNone && cp::need(summary()) == cp::Need::kNothing) {
+      for (Member& member : members_) {
+        member.recent.clear();
+        member.checked = 0;
+      }
+      return;
+    }
+  }
   std::optional<HeapWatch> heap;
   if (spdlog::should_log(spdlog::level::debug)) heap.emplace();
   const Cost cost = run([&](cp::Context context, Member& member) {
-    std::optional<cp::Reading> reading;
     const uint64_t seed = mix(setup_.seed) + costs_.rounds.calls;
     if (expiring) {
       tensor::CellStore kept = member.store;
@@ -139,22 +148,17 @@ void Replay::start_refresh() {
         old.keep_times({.last = {window_start_.high, window_start_.low - 1}});
         return old.cells();
       };
-      member.refreshed = cp::refresh_after_expiry(context, member.model, kept.cells(),
-                                                  {window_start_, expired, recent(member)}, seed);
+      member.refreshed =
+          cp::refresh_after_expiry(context, member.model, kept.cells(),
+                                   {window_start_, expired, take_unchecked(member)}, seed);
     } else {
-      member.refreshed = cp::refresh(context, member.model, member.store.cells(), recent(member),
-                                     seed, [&](cp::Reading it) { reading = it; });
+      member.refreshed = cp::full_refresh(context, member.model, member.store.cells(), seed);
     }
-    reading = context.team.agree(reading);
-    if (reading) cp::correct(member.model.summary, *reading);
-    member.settling = recent(member);
+    member.settling = take_unchecked(member);
     member.checked = 0;
     member.recent.clear();
   });
-  const cp::Refreshed& result = members_[0].refreshed;
-  const bool looked = result.watch && !result.watch->figures.probes;
-  Cost& with_model = result.is_swept ? costs_.sweeps : costs_.expiries;
-  (result.model ? with_model : looked ? costs_.looks : costs_.probes) += cost;
+  (members_[0].refreshed.value().is_swept ? costs_.sweeps : costs_.expiries) += cost;
   if (heap) {
     spdlog::debug(
         "it took {:.2f} s of processor time and {:.0f} MB of memory, and sent {:.0f} MB in {} "
@@ -166,23 +170,34 @@ void Replay::start_refresh() {
   due_entries_ = costs_.entries + cost.cpu_seconds * setup_.entries_per_refresh_second;
 }
 
+tensor::Cells Replay::take_unchecked(Member& member) const {
+  tensor::Cells changes = std::exchange(member.settling, {setup_.settings.modes, setup_.values});
+  for (; member.checked < member.recent.size(); ++member.checked)
+    changes.append(member.recent[member.checked]);
+  return changes;
+}
+
 void Replay::check() {
-  costs_.checks += run([&](cp::Context context, Member& member) {
-    tensor::Cells changes = std::exchange(member.settling, {setup_.settings.modes, setup_.values});
-    for (; member.checked < member.recent.size(); ++member.checked)
-      changes.append(member.recent[member.checked]);
-    member.model = cp::audit(context, member.model, member.store.cells(), changes, cp::Depth::kLook,
-                             mix(setup_.seed) + costs_.rounds.calls);
+  bool has_looked = false;
+  const Cost cost = run([&](cp::Context context, Member& member) {
+    const cp::Checked checked =
+        cp::check_model(context, member.model, member.store.cells(), take_unchecked(member),
+                        mix(setup_.seed) + costs_.rounds.calls);
+    member.model = cp::with_check(member.model, checked);
+    if (context.team.is_root()) has_looked = checked.has_looked;
   });
+  (has_looked ? costs_.looks : costs_.probes) += cost;
 }
 
 void Replay::finish_refresh() {
+  if (!std::exchange(refreshing_, false)) return;
   costs_.catch_ups += run([&](cp::Context context, Member& member) {
     if (setup_.retained_bins > 0) member.store.drop_before(window_start_);
-    member.model = cp::catch_up(context, member.refreshed, member.model, recent(member));
-    member.refreshed = {};
+    member.model = cp::catch_up(context, std::exchange(member.refreshed, {}).value(), member.model,
+                                recent(member));
+    member.settling = {setup_.settings.modes, setup_.values};
+    member.checked = 0;
   });
-  refreshing_ = false;
 }
 
 void Replay::place(const partition::Placement& placement) {

@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "cp/search/audit.h"
+#include "cp/search/check.h"
 #include "cp/search/refresh.h"
 #include "cp/search/verify.h"
 #include "cp/update/waiting.h"
@@ -36,7 +36,7 @@ struct Cost {
 };
 
 struct Costs {
-  Cost store, rounds, flushes, probes, looks, checks, expiries, sweeps, catch_ups;
+  Cost store, rounds, flushes, probes, looks, expiries, sweeps, catch_ups;
   uint64_t entries = 0;
   uint64_t waits = 0;  // Batches whose version had to wait for the gate.
 };
@@ -51,7 +51,7 @@ class Replay {
     std::vector<tensor::Cells> recent;  // Changes since the last frozen version.
     size_t checked = 0;                 // Of those, how many a check has seen,
     tensor::Cells settling;             // and the changes before, unless it has seen them.
-    cp::Refreshed refreshed;
+    std::optional<cp::Refreshed> refreshed;
     std::optional<cp::Flushed> flushed;
   };
 
@@ -65,7 +65,7 @@ class Replay {
   void load(const tensor::Entries& batch);  // The same, but it leaves the model to a refresh.
   void start_flush();
   void finish_flush();
-  void start_refresh();
+  void start_refresh();  // It begins with a check, and is a full one only if that calls for it.
   void check();
   void finish_refresh();
 
@@ -88,6 +88,7 @@ class Replay {
   bool must_expire() const {
     return setup_.retained_bins > 0 && bins_.size() > setup_.retained_bins;
   }
+  tensor::Cells take_unchecked(Member& member) const;
   tensor::Cells recent(const Member& member) const;
   std::vector<tensor::Entries> deal(const tensor::Entries& entries) const;
 
