@@ -116,8 +116,7 @@ TEST(BroadPatterns, ANewServiceIsNotLostAmongWeakerFinds) {
       const partition::Placement placement;
       const Context context{team, placement, {.rank = 8, .effort = 0}};
       const Model before =
-          *full_refresh(context, distrust(empty_model(context.settings)), store.cells(), seed)
-               .model;
+          full_refresh(context, distrust(empty_model(context.settings)), store.cells(), seed).model;
       store.apply(rotation(7, 0, 300, 3));
       Als als(context, store.cells());
       Factors start = als.warm_start(before);
