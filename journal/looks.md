@@ -1,5 +1,7 @@
 # Looks: reading a large tensor less often
 
+The miniatures on this page have given way to [cores](checks-on-cores.md).
+
 Costs are processor time from `fit_study`, on 8-core AMD EPYC virtual machines that ran several studies at once and at times lost 40% of their time to
 other guests. So they are rough, and page faults weigh more than they would on bare metal. Ratios are to the better of continued ALS and the seeded
 refit, both shortened, with no random starts.

@@ -1,5 +1,7 @@
 # Probing the open bins, and expiry with no sweep
 
+The miniatures on this page have given way to [cores](checks-on-cores.md).
+
 The aim was about 200 ns an entry for probes, looks and full refreshes together, with no version waiting for a check. **Looks and most expiries became nearly free, but the aim was missed.**
 
 ## The problem

@@ -1,6 +1,7 @@
 # The search on a core
 
 It replaces [the search of 0.6.0](search.md#the-search-in-060), [its escapes](escapes.md), [rehearsals](rehearsal.md) and [the budgets for refits](decisive-patterns.md).
+[Checks on cores](checks-on-cores.md) have since replaced the miniatures and the pool.
 All times are processor times on a machine that was about twice oversubscribed, and each is one run.
 
 ## The problem

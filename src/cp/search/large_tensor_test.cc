@@ -192,7 +192,7 @@ TEST(Look, ClearsNoiseWithNoSweepUntilMuchHasChanged) {
       EXPECT_EQ(need(replay.summary()), Need::kNothing);
       EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 5e-4);
     }
-    EXPECT_EQ(replay.costs().looks.calls, 3);
+    EXPECT_EQ(replay.costs().looks.calls, 4);  // The last has called for the sweep.
   }
 }
 
@@ -225,8 +225,9 @@ TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
     replay.round(scan(2'000'002, 25, hosts));
     call_for_sweep(replay.members()[0].model.summary);
     refresh_now(replay);
-    EXPECT_EQ(replay.costs().looks.calls, 1);
+    EXPECT_EQ(replay.costs().sweeps.calls, hosts == 5200 ? 0 : 1);
   }
+  EXPECT_EQ(replay.costs().looks.calls, 2);
   EXPECT_NEAR(predicted(replay, {key(2'000'002), key(7), key(25), key(kHours - 1)}), 1, 0.01);
 }
 
