@@ -56,7 +56,7 @@ ISA-L gave the rows and exit codes of zlib on 150 files of all levels, strategie
 
 ## What stands in the way
 
-- **The cluster.** A new node of rank 32 on the same three cores acknowledged 3M rows of one hour, with many distinct destinations, after 31 s and published them after 83 s. The client needs 2 s of processor time for them.
+- **The cluster.** A new node of rank 32 on the same three cores acknowledged 3M rows of one hour, with many distinct destinations, after 31 s and published them after 83 s. Once the pace had one owner, that was 4.5 s and 38 s, in one run each. The client needs 2 s of processor time for them. It does not declare a backlog, since the node is to see one by itself.
 - **The ordering thread,** at 257 ns for a table. Its largest rows are 33 for taking a row from another core, 25 for the digest and 15 for the batch's columns, and the rest is flat. A second ordering thread for the cursor would share the reader's state, and was not built.
 - **Gzip's test,** at about 210 ns a row before the first is sent. Without it, damaged rows could be stored before the checksum at the file's end shows them.
 - **Kafka** takes 2.4 to 4.4 µs a flow on one thread for each partition. Its profile is flat, and it was not made parallel within a partition.
