@@ -50,7 +50,8 @@ Targets targets_of(const Finding& scan) {
 Tally count(const SourceCounter& counter, Key source, const Targets& targets,
             const SourceCounter::IsHeld& is_held) {
   const tensor::Index index = counter.reader().store.indexes_of(kSrc, std::array{source}).front();
-  if (index == tensor::Dictionary::kAbsent) return {};
+  // The dictionary is shared with the live store, so it may have grown.
+  if (index >= counter.reader().labels[kSrc].size()) return {};
   return counter.count({source, index, counter.reader().tiles_of(source)}, targets,
                        SourceCounter::Keep::kAll, is_held);
 }
