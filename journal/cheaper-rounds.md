@@ -44,6 +44,11 @@ In the profile of nine nodes, rounds, flushes and checks of hosts fell from 1,71
 
 At rank 128 and 25M cells, rounds took 730 against 1,660, and flushes 1,390 against 870. The older run had nine full refreshes, each of which spares a flush, and the newer none. So no factor is shown there.
 
+Each run is the first hour after a load, in which no flush has yet judged most labels. Their cells cannot wait, so quick rounds are dearer there than later, in both builds.
+
+`bench/pinned_fit.py` at 2M cells on three nodes gave at worst 0.999 of the best refit over 8 versions of the standard stream (seed 8431), and 0.997 over 4 of `communities` (8432). Refits had 30 or 40 sweeps, and three versions had random starts.
+The reported fit erred by 0.0014 at most. On `drift` one run was ended after 14 minutes, in which the root mostly searched on a shared core, and another pinned no version.
+
 **Weak destinations.** They were made restless for [K8](bugs/K8.md), at 5M cells. At 50M they had about 60% of the cells that a quick round keeps, and at 100M a round moved only a tenth of them.
 At 45M cells of `many-campaigns`, the wrong rows were the same at eleven of twelve checks with and without the rule, and differed by one destination at the twelfth. On the standard stream, at most 14 of 9,900 destinations were wrong without it.
 
