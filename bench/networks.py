@@ -26,7 +26,7 @@ from promises.nemesis import Cluster
 from promises.transport import Transport
 from trial import TIDECP, tidecp
 
-READS_IN_A_ROW = 20
+READS_IN_A_ROW = 10
 ENTRIES = 100_000
 READS = (
     "versions/latest/findings?limit=100",
@@ -75,7 +75,8 @@ def compare(
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rounds", type=int, default=60)
+    parser.add_argument("--rounds", type=int, default=200)
+    parser.add_argument("--ingests", type=int, default=6)
     options = parser.parse_args()
     half = 500_000
     tables = {
@@ -97,7 +98,7 @@ def main() -> None:
             Bench(cluster).load(2000, 3, is_harmless=False)
         for path in READS:
             compare(f"{path}, us", clusters, options.rounds, 1e6 / READS_IN_A_ROW, partial(read, path))
-        compare("an entry, ns", clusters, options.rounds // 10, 1e9 / ENTRIES, ingest)
+        compare("an entry, ns", clusters, options.ingests, 1e9 / ENTRIES, ingest)
 
 
 if __name__ == "__main__":

@@ -42,6 +42,10 @@ The sites of each sensor are recorded for every token, so that a collector can g
 
 The same book counts each sensor's entries as its batches are admitted. Asking all nodes for the times in their metrics would have lost them at a restart, just when a silent sensor matters. Records read no clock, so the leader dates the batches with one small record at most every 5 s, whatever the number of sensors and nodes.
 
+## What the new records showed
+
+They shifted the simulation's timing, and seed 80 then met a save that sealed the same bin for ever. That was a fault of the saves, and is fixed there.
+
 ## What stands in the way
 
 A bound token still learns totals: the numbers of cells and batches, the gaps between event ids, and a shared scan's score and hours. Rows between public hosts of no site are taken from any collector, and count in everyone's rules for crowded destinations.

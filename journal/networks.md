@@ -22,7 +22,7 @@ On two busy cores, a million rows were stored in 1.1 to 1.6 s, and were usable 0
 
 Entries of 32 bytes lie in the order of their addresses, each with the place of the one that holds it. A look-up is a binary search within a /16 of IPv4, and then a walk up. A neighbour of the last host needs no search.
 
-Ingest never reads the table, unless its token is bound to sites. Replies about the model do not either, so they stay the same bytes for a version. The commands and the console ask `POST /v1/hosts` for the hosts that they show, which needed no change to any page. Only findings and events carry names, since an alert has nobody to ask.
+Ingest never reads the table, unless its token is bound to sites. Two runs of six turns gave it ratios of 0.98 to 1.10 with a table, but those loads were too small to show more than the search's own scatter. Replies about the model do not either, so they stay the same bytes for a version. The commands and the console ask `POST /v1/hosts` for the hosts that they show, which needed no change to any page. Only findings and events carry names, since an alert has nobody to ask.
 
 `bench/networks.py` compares the processor time of three nodes that take turns. The figures are medians of 60 ratios to the node with no table, for a page of 100 sweeps with 21 hosts each, all of which have names.
 
@@ -30,9 +30,12 @@ Ingest never reads the table, unless its token is bound to sites. Replies about 
 |---|---|
 | Every shown host named, in a JSON object | 1.55 (medians of five runs on one node) |
 | The same, written as text | 1.40 |
-| The first three hosts of each end, as text | RESULT |
+| The first three hosts of each end, as text | 1.13 |
+| The same, with their entries prefetched while the rest of the finding is written | 1.10 (200 ratios) |
 
 The first guess was that the look-ups and the object's hashing were the cost. The profile showed the bytes: the reply grew from 85 to 157 kB, and copies and page faults grew with it. So a finding names only the hosts that a summary shows.
+
+That is at the limit, and not under it: a page of such events cost 1.11. With a table that names an eighth of the networks, the two pages cost 1.08 and 1.05. One finding, the components and one host cost 0.98 to 1.03, which is the noise of that busy machine. About half of what is left is the names' own bytes.
 
 ## Filters
 

@@ -1,9 +1,13 @@
 """A token that is bound to sites sees and touches only those, and a token may expire."""
 
+import itertools
 import json
 import re
+import signal
 import time
 from collections.abc import Iterator
+from contextlib import closing
+from ipaddress import IPv4Address, IPv4Network
 from pathlib import Path
 from urllib.parse import quote
 
@@ -11,16 +15,19 @@ import pytest
 
 from browser import Browser
 from conftest import clusters_in
-from promises.nemesis import eventually, kill, start
+from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
 from promises.transport import Reply
 from promises.workload import FIRST_HOUR, HEADER
 from receivers import Plant, plant
+from test_access import make_keys, transport_for
 from test_console import browser
+from test_hashed_hosts import PREVIOUS
+from test_ledger import ask, put
 from test_networks import await_findings, port_scan
 from test_python_client import Client  # type: ignore[attr-defined]
 from test_tokens import Secured, secured
-from trial import run, tidecp
+from trial import TIDECP, run, tidecp
 
 __all__ = ["browser", "plant", "secured"]
 
@@ -319,3 +326,89 @@ def test_limits_outlast_a_restart_and_a_token_expires(secured: Secured) -> None:
     assert time.time() >= until
     assert "expired" in secured.ask(brief, "GET", "/v1/whoami").json()["error"]
     assert secured.states() == {"ann": "active", "bo": "expired"}
+
+
+def test_events_and_large_findings_keep_to_the_sites(secured: Secured) -> None:
+    admin = Client(
+        secured.cluster.urls, token=(secured.keys / "admin.token").read_text(), ca_file=secured.keys / "ca.pem"
+    )
+    admin.replace_networks(f"{TABLE}11.0.0.0/9,,north,\n11.128.0.0/9,,east,\n")
+    north = Client(
+        secured.cluster.urls, token=admin.add_token("ann", "read", sites="north"), ca_file=secured.keys / "ca.pem"
+    )
+    batches = itertools.count(1)
+
+    def send(rows: str, query: str = "") -> None:
+        seq = next(batches)
+        assert put(secured.cluster, f"p/{seq}{query}", rows).status == 200
+        eventually(
+            "a full survey",
+            lambda: (
+                int(
+                    ask(secured.cluster, "GET", "/v1/versions/latest/findings?limit=1")
+                    .json()
+                    .get("surveyed_batches", 0)
+                )
+                == seq
+            ),
+        )
+
+    def told() -> list[tuple[str, list[str]]]:
+        events = [it for it in north.events() if it["finding"]["kind"] == "beacon"]
+        assert not OF_OTHERS.search(json.dumps(events))
+        return [(it["type"], it.get("new", it["finding"])["src"]) for it in events]
+
+    send(calls("10.77.0.1"), "?site=south")
+    assert told() == []
+    send(calls("10.1.0.1"), "?site=north")
+    send(calls("10.77.0.2"), "?site=south")
+    assert told() == [("grew", ["10.1.0.1@north"])]
+    admin.add_known_good("10.1.0.1@north")
+    eventually("the beacon to be south's alone", lambda: not north.findings())
+    admin.add_known_good(SERVER)
+    eventually("its end", lambda: told()[1:] == [("ended", [])])
+
+    # Twenty sources share out 70,000 scattered hosts, which an event may know only roughly.
+    own = IPv4Network("11.0.0.0/9")
+    targets = [IPv4Address((11 << 24) + 200 * i) for i in range(70_000)]
+    send("".join(f"192.0.2.{10 + i % 20},{it},3389,{FIRST_HOUR},1\n" for i, it in enumerate(targets)))
+    events = [it["finding"] for it in north.events(kind="distributed_scan", top=1024)]
+    for finding in (events[0], *north.findings(kind="distributed_scan", top=1024)):
+        assert finding["dst"]
+        assert all(IPv4Address(it) in own for it in finding["dst"])
+        assert finding["counts"]["destinations"] in (None, sum(it in own for it in targets))
+        assert (finding["counts"]["flows"], "70,000" in finding["reason"]) == (None, False)
+    assert north.findings(host="11.128.0.0/9") == []
+
+
+@pytest.mark.previous
+def test_no_token_has_limits_until_every_node_knows_of_them(tmp_path: Path) -> None:
+    keys = make_keys(tmp_path / "keys")
+    flags = ("--credentials", keys, "--rank", 2, "--threads", 1)
+    with closing(Cluster(PREVIOUS, tmp_path / "cluster", 3, flags, transport_for(keys, "admin"))) as cluster:
+        cluster.up()
+        url = cluster.urls[0]
+        requests = (
+            ("POST", "tokens/ann?role=read&site=a", None),
+            ("POST", "tokens/bo?role=read&until=1d", None),
+            ("PUT", "networks", TABLE),
+        )
+
+        def send(method: str, path: str, body: str | None) -> Reply:
+            return cluster.transport.request(method, f"{url}/v1/{path}", body)
+
+        for node in cluster.nodes:
+            kill([node], signal.SIGTERM)
+            node.argv[0] = str(TIDECP)
+            node.start()
+            cluster.await_repair()
+            if node is cluster.nodes[1]:
+                assert all(
+                    (it.status, "upgraded" in it.text) == (503, True) for it in itertools.starmap(send, requests)
+                )
+                assert put(cluster, "p/0?site=a", calls("10.0.0.1")).status == 200
+                assert "Nodes" in tidecp(
+                    "status", "--url", url, "--ca-file", keys / "ca.pem", "--token-file", keys / "admin.token"
+                )
+        eventually("protocol 8", lambda: int(cluster.describe()["protocol"]) >= 8)
+        assert [ask(cluster, method, f"/v1/{path}", body).status for method, path, body in requests] == [200] * 3

@@ -34,12 +34,21 @@ size_t Table::bytes() const {
          sites_.size() * kSiteBytes;
 }
 
+std::span<const Table::Entry> Table::entries_near(uint16_t scope, Key address) const {
+  if (scope != 0 || !flows::is_ipv4(address) || index_.empty()) return entries_;
+  const size_t block = address.low >> 16 & 0xffff;
+  return std::span(entries_).subspan(index_[block], index_[block + 1] - index_[block]);
+}
+
+void Table::prefetch(Key host) const {
+  constexpr size_t kMostEntries = 64;
+  const std::span<const Entry> near = entries_near(0, host);
+  if (near.size() > kMostEntries) return;
+  for (size_t i = 0; i < near.size(); i += 2) __builtin_prefetch(&near[i]);
+}
+
 uint32_t Table::first_after(uint16_t scope, Key address) const {
-  std::span<const Entry> among = entries_;
-  if (scope == 0 && flows::is_ipv4(address) && !index_.empty()) {
-    const size_t block = address.low >> 16 & 0xffff;
-    among = among.subspan(index_[block], index_[block + 1] - index_[block]);
-  }
+  const std::span<const Entry> among = entries_near(scope, address);
   const auto start = [](const Entry& it) { return std::pair(it.scope(), it.first); };
   const auto found = std::ranges::upper_bound(among, std::pair(scope, address), {}, start);
   return std::to_address(found) - entries_.data();

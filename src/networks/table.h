@@ -61,6 +61,9 @@ class Table {
   size_t rows() const { return rows_; }
   size_t bytes() const;  // In memory.
 
+  // Starts to load what a look-up of that host will read, for a caller that has other work first.
+  void prefetch(Key host) const;
+
   // Calls `visit` for the rows from a place on, for as long as it returns true. Returns the place
   // at which to go on, if there is one. The first is 0.
   std::optional<size_t> visit_rows(size_t place, absl::FunctionRef<bool(const Row&)> visit) const;
@@ -94,6 +97,7 @@ class Table {
   };
 
   std::string_view text_at(uint32_t place) const { return texts_.c_str() + place; }
+  std::span<const Entry> entries_near(uint16_t scope, Key address) const;
   uint32_t first_after(uint16_t scope, Key address) const;
 
   std::vector<Entry> entries_;   // By scope and first address, and each before those that it holds.

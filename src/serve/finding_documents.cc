@@ -97,6 +97,9 @@ void FindingWriter::add_names(json::object& item, std::span<const Key> src,
 
 json::object FindingWriter::listed(const ShownFinding& shown) const {
   const Finding& finding = shown.finding;
+  for (const std::vector<Key>* hosts : {&finding.src, &finding.dst}) {
+    if (!hosts->empty()) networks->prefetch(hosts->front());
+  }
   json::array components;
   for (const uint64_t id : finding.components) {
     if (version == nullptr || std::ranges::count(version->components, id, &Component::id) > 0)
