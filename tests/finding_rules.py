@@ -235,12 +235,14 @@ def host_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]
     return [it for it in aimed if is_probe(cells[it], it[2])], aimed
 
 
-def with_attacks(cells: Cells, scan: list[Fibre], aimed: list[Fibre]) -> list[Fibre]:
+def with_attacks(cells: Cells, kind: str, scan: list[Fibre], aimed: list[Fibre]) -> list[Fibre]:
     """A heavy fibre between a scan's hosts and ports counts if it may have begun as one of its probes."""
     own = figures(cells, scan)
     heavy = {it: min(cells[it]) for it in set(aimed).difference(scan) if it[1] in own.dst and it[2] in own.port}
     oldest = min(min(bins) for bins in cells.values()) if heavy else 0
-    fresh = [it for it, first in heavy.items() if first > oldest or cells[it][first] <= 8]
+    widths = Counter(it[1] for it in scan)
+    gaps = {it for it in heavy if kind == "host_scan" or 2 * widths[it[1]] > len(own.port)}
+    fresh = [it for it, first in heavy.items() if (first > oldest and it in gaps) or cells[it][first] <= 8]
     return scan + [it for it in fresh if heavy[it] >= own.hours[0]]
 
 
@@ -412,7 +414,7 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
             by_target[target].append(part)
 
     scanned = set[Fibre]().union(*found.values())
-    found = {subject: with_attacks(cells, scan, aimed[subject]) for subject, scan in found.items()}
+    found = {subject: with_attacks(cells, subject[0], scan, aimed[subject]) for subject, scan in found.items()}
     steady = callers(cells, fibres, lambda it: not is_good(it[1]))
     steady = {it: own for it, own in steady.items() if not is_good(it[1]) and (len(own) > 1 or it not in scanned)}
     for fan in grouped(list(steady), lambda it: (it[0], it[2], site_seen(it))):

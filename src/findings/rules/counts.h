@@ -88,7 +88,8 @@ struct HeavyFibres {
   struct Heavy {
     Endpoint fibre;
     uint64_t first_bin = 0;
-    bool is_fresh = false;  // It was light in that bin, or an older bin shows that it was absent.
+    bool was_light = false;   // In that bin.
+    bool was_absent = false;  // As an older bin shows.
   };
 
   std::vector<Heavy> all;

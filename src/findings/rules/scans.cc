@@ -161,15 +161,21 @@ std::vector<Key> pivots_of(const std::map<Key, Fan>& fans) {
   return pivots;
 }
 
-// Those of the heavy fibres that lie between a scan's hosts and ports, which ascend.
-std::vector<Uncounted> uncounted_of(const HeavyFibres& heavy, std::span<const Key> hosts,
-                                    std::span<const Key> ports, Key first_seen) {
+// Those of the heavy fibres that lie between a scan's hosts and ports, which ascend. One that
+// was heavy from its first bin may hide a probe, but only where the scan would have sent one: in a
+// block that it swept on that port, or to a victim that got most of its ports.
+std::vector<Uncounted> uncounted_of(const Finding& scan, const std::map<Key, Fan>& fans,
+                                    const HeavyFibres& heavy, std::span<const Key> hosts,
+                                    std::span<const Key> ports) {
   std::vector<Uncounted> uncounted;
-  for (const auto& [fibre, first_bin, is_fresh] : heavy.all) {
+  for (const auto& [fibre, first_bin, was_light, was_absent] : heavy.all) {
     if (!std::ranges::binary_search(hosts, fibre.host) ||
         !std::ranges::binary_search(ports, fibre.port))
       continue;
-    uncounted.push_back({fibre.host, fibre.port, is_fresh && first_bin >= first_seen.low});
+    const bool is_gap =
+        scan.kind == Kind::kHostScan || 2 * fans.at(fibre.host).width > ports.size();
+    const bool may_be_probe = was_light || (was_absent && is_gap);
+    uncounted.push_back({fibre.host, fibre.port, may_be_probe && first_bin >= scan.first_seen.low});
   }
   std::ranges::sort(uncounted);
   return uncounted;
@@ -200,7 +206,7 @@ Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vec
   std::ranges::sort(hosts);
   std::ranges::sort(ports);
   if (hosts.size() > 1 && ports.size() > 1 && heavy.is_complete())
-    finding.memory.uncounted = uncounted_of(heavy, hosts, ports, finding.first_seen);
+    finding.memory.uncounted = uncounted_of(finding, fans, heavy, hosts, ports);
   Detail detail{.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)};
   if (Bytes encoded = wire::encode(targets); encoded.size() <= kPolicy.most_target_bytes)
     detail.targets = std::move(encoded);

@@ -300,6 +300,42 @@ TEST(Held, AnAttackInTheBinOfItsProbeCountsUnlessThatIsTheOldest) {
   }
 }
 
+TEST(Held, AHeavyCallHidesAProbeOnlyIfItsVictimGotMostPorts) {
+  for (const uint64_t ports : {100, 300}) {
+    Traffic traffic;
+    traffic.add_noise(1, 1000, 6);
+    traffic.add_port_scan(kVictim, 1, ports, 5);
+    traffic.add_port_scan(ipv4(kNetwork), 1, 500, 5);
+    traffic.add(kAttacker, kVictim, 443, 5, 5000);
+    EXPECT_EQ(traffic.survey({.oldest_bin = 0}).at(0).flows, ports == 100 ? 600 : 5800);
+  }
+}
+
+// A survey's copy of the store shares its dictionaries with the live one.
+TEST(Held, ASourceThatArrivesDuringASurveyIsNotRead) {
+  SoloTeam team;
+  const tensor::CellStore scanned = pass(Shape::kBlock, 0).store();
+  const Book book = book_of(full_survey(team, scanned));
+  Traffic before;
+  before.add_noise(1, 1000, 6);
+  tensor::CellStore live = before.store();
+  const tensor::CellStore copy = live;
+  const Terms terms;
+  const FibreReader reader(copy, terms);
+  BusyHosts busy;
+  busy.update(copy, copy.cells(), terms);
+
+  Traffic more;
+  for (uint32_t i = 0; i < 200'000; ++i) more.add(ipv4(i), kVictim, 443, 0);
+  live.apply(more.entries);
+  live.apply(scanned.cells().entries());
+  Scans scans;
+  Recounts recounts;
+  hold_scans(team, {reader, busy}, book, {.sources = std::vector{kAttacker}}, scans, recounts);
+  EXPECT_EQ(recounts.by_subject.size(), 1);
+  EXPECT_THAT(scans.found, testing::IsEmpty());
+}
+
 TEST(Held, MoreProbesBringNoOrdinaryUseIntoAScan) {
   SoloTeam team;
   Watch watch(team);

@@ -64,8 +64,7 @@ class Tallier {
   void leave_out(HeavyFibres& heavy, size_t pivots, Endpoint end, const Fibre& fibre) const {
     if (keep_ == Keep::kNone || pivots <= 1 || !heavy.is_complete()) return;
     const auto [bin, flows] = fibre.beats.front();
-    heavy.all.push_back(
-        {end, bin, flows <= kPolicy.most_flows_per_cell || bin > terms_.oldest_bin});
+    heavy.all.push_back({end, bin, flows <= kPolicy.most_flows_per_cell, bin > terms_.oldest_bin});
   }
 
   void add_to_victim(Endpoint end, const Fibre& fibre) {
