@@ -1,0 +1,70 @@
+# A recovery that does not depend on what is stored
+
+## The problem
+
+[On 63 machines](a-day-of-the-feed.md#the-whole-day) a restart of all took 207 s. Opening the files of 24 hours was 80 s of an attempt, one machine then failed, and the second attempt began from nothing.
+On one machine, a failover's first version was followed by a second stall of up to 6 s.
+
+## A restart defers the old hours
+
+A failover already [left cold periods for later](failover.md#cold-periods). It checks the rest against the latest version, with the totals that the workers count after each save. Those lived only in memory, so a restart had none.
+
+| Where the totals outlive a restart | Outcome |
+|---|---|
+| Nowhere: check only once all is back | Rejected on paper. The first versions would rest on unchecked cells |
+| In the ledger, with each save | Not built. It needs a record, would not serve in mid-upgrade, and does not say which hours get late rows |
+| In the root's model log | Not built. The root learns of others' late rows a version late, and a miss costs the opening of everything |
+| **In every worker's model log, with when it last changed each period** | Kept. A restarted worker then knows what a survivor does, so there is no new case. Without that log the rows are lost too, and a refresh needs all files anyway |
+
+A lone node now defers too. Other nodes' files are deferred with their period. While a share lacks old hours it counts as of unknown size, or the leader would take the tensor for small.
+The background restores six periods at a time, newest first.
+
+## A second failure
+
+A worker keeps a snapshot of its cells after the checkpoints, after the replay, and after each six old periods (`engine/attempt/rebuilt.h`). The next attempt leaves those tiles with it, and replays the log only for the others.
+If a node has joined meanwhile the tiles are dealt anew, since it may be needed for its memory.
+
+| Option | Outcome |
+|---|---|
+| Let a restore run on when its attempt ends | Rejected on paper. It may wait for the node that has just failed, and the next attempt waits for it |
+| Resume a replay halfway | Not built. Each member reads its own deliveries, so the stripes come in no order. A replay is bounded by the log |
+
+**A wrong guess.** The test's second failure lost its rows, and we began to build their copying after a restart. That exists, and takes a quarter of a second. The test had struck after 20 ms.
+
+## The second stall
+
+While files were lacking, a probe was given no cells, and scouted only the changes since the failure. It had to add the norm of the best pattern that it had dropped, so its debt was most of the allowance.
+The look that every recovery makes due then took 2 to 3 s with almost no room at the gate. And a due look that could not be taken yet called for a full refresh.
+
+But the open bins are restored first, so the probe now scouts them whole, as it does at any other time. The look decides about the refresh. The gate's figures outlived a failure [already](gate-through-failures.md),
+and a core is drawn anew for each check, so neither needed keeping.
+
+    bench/failover.py --nodes 3 --threads 1 --preload 48000000 --hour-entries 3000000 --rate 40000 kill:1 freeze:1:leader restart:all
+
+| At 34M nonzeros, one run each on 4 busy cores | The probes' debt, in allowances | Now | Worst freshness, s | Now |
+|---|---|---|---|---|
+| A follower is killed | 0.86 to 0.91 | 0.06 to 0.07 | 2.4 | 1.3 |
+| The leader is stopped | 0.41 to 0.43 | 0.17 to 0.20 | 2.4 | 2.1 |
+| All restart | 0.96 to 1.00, which closed the gate | 0.09 to 0.18 | 3.7 | 2.7 |
+
+FLAT
+
+## What a restart spends on rows
+
+A tensor with the full feed's labels had 80 MB of rows a node. Its profile had 26% in reading the model log, which was often read twice, and 22% in a node fetching its own rows by encoding and decoding them.
+The log is now read once, and rows that are here are shared. We did not time that change by itself. The rows still go to their backup twice, once as the old version's copy and once ahead of the new.
+
+With [the open bin saved as a chain](chained-saves.md), most of it was restored only after all files. Each period now takes its own overlays as soon as it is there. That was not timed either.
+
+## A bug that this found
+
+An overlay may repeat counts that have not changed. After a recovery those lay in memory above their file, so the period seemed scattered. Sealing it again gave the very same file, which the swap then skipped, and so every save sealed it again.
+One simulated seed saved 22,000 times. A file now counts as new if its stamp is.
+
+## What stands in the way
+
+- **The hours that get late rows are still opened first.** That is three or four, and an heir fetches all their keys: 35 MB a file at the full feed. Exact counts need each late row's old count, and a look-up by key that binds no labels does not exist.
+- **The rows' sums do not outlive a failure.** The first flush with all cells solves all hosts again, beside the rounds, and a look is made due.
+- **Until the old hours are back,** queries wait, nothing is saved, and a gate that only a look can open stays closed. That time still follows what is stored.
+- With fractions for counts, or when the check fails, everything is opened first.
+- Tiles go home only when their node returns, as before. None of this has run on separate machines.
