@@ -17,6 +17,7 @@ Each node has six *neighbours*: the next and the last by id, and those a fifth a
 - The leader leaves out a node that it has not heard for 1 s, if every neighbour that it does hear reports it. One that hears the node saves it.
 - In an outage some nodes lose all six neighbours: one in 64 when half are cut off. Once a tenth of the cluster is reported, those get a quarter of the old limit, or 2 s.
 - The leader's neighbours stand for election in turn after 1 s. Their canvass says why, and a follower that has not heard the leader for 0.7 s backs it. As before, this moves only the moment at which a node stands.
+- A load may have a log of many gigabytes, which a false alarm would replay. The leader then waits for longer, up to the old limit.
 - A restart waits 6 s after the last node has turned up, at any size.
 
 Pulses begin at protocol 8. In a cluster that still has a node of 0.7.0, the same rule runs on the kernels' evidence alone.

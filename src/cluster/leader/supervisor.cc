@@ -28,6 +28,16 @@ constexpr Duration kElection = 500ms;
 // The leader looks at the workers again after enlisting this many standbys.
 constexpr size_t kEnlistedAtOnce = 32;
 
+// A load's log may be far longer than a stream's, and a false alarm would replay it. So the
+// neighbours' word counts only after about as long as the excess would take.
+Duration time_for_long_log(const ledger::State& state) {
+  constexpr double kUsualBytes = 400e6;  // These two are for each worker.
+  constexpr double kBytesPerSecond = 100e6;
+  const double bytes = static_cast<double>(state.catalog.stripe_bytes) /
+                       std::max<size_t>(state.work.workers->size(), 1);
+  return from_seconds(std::max(bytes - kUsualBytes, 0.0) / kBytesPerSecond);
+}
+
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
   return state.catalog.last() == 0 ||
@@ -98,7 +108,8 @@ void Supervisor::hear_neighbours() {
     const bool is_telling = !reports_.contains(node) && (!is_wide || missed.contains(node));
     return is_telling ? directly : std::min(directly, ledger_.consensus().silence(node));
   };
-  silences_ = find_silences(members, reports_, unheard, forbearance(state_));
+  silences_ =
+      find_silences(members, reports_, unheard, forbearance(state_) + time_for_long_log(state_));
 }
 
 // What the neighbours say shortens the wait.
