@@ -25,8 +25,9 @@ struct Proposal {
 // Collective. Another worker's ledger may be behind the root's.
 findings::Terms agree_on_terms(const Attempt& attempt, Team& team, Proposal own,
                                const tensor::CellStore& store) {
-  if (const auto by_time = store.nonzeros_by_time(); !by_time.empty())
-    own.oldest_bin = by_time.begin()->first.low;
+  const auto by_time = store.nonzeros_by_time();
+  for (const uint64_t bin : team.gather(by_time.empty() ? UINT64_MAX : by_time.begin()->first.low))
+    own.oldest_bin = std::min(own.oldest_bin, bin);
   const Proposal agreed = team.agree(own);
   const flows::Sites sites = locked(attempt.env(), [&]() LOCKED {
     const auto is_abreast = [&]() LOCKED {

@@ -70,6 +70,7 @@ void Fan::add(const Fan& other) {
     own.hosts += spread.hosts;
     own.passes.add(spread.passes);
     own.busy += spread.busy;
+    own.maybe_busy += spread.maybe_busy;
     own.flows += spread.flows;
     own.least_hash = std::min(own.least_hash, spread.least_hash);
   }

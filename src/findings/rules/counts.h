@@ -49,7 +49,8 @@ struct Fan {
   // The destinations at one site.
   struct Spread {
     uint64_t hosts = 0;
-    uint64_t busy = 0;  // Those that many others call.
+    uint64_t busy = 0;        // Those that many others call,
+    uint64_t maybe_busy = 0;  // and further ones whose callers may have expired.
     double flows = 0;
     Passes passes;
     uint64_t least_hash = UINT64_MAX;  // Of the hosts. Nearly the same ones are likely to share it.

@@ -17,7 +17,7 @@ struct Terms {
   KnownGood known_good;
   uint64_t retained_bins = 0;  // Or all.
   uint64_t bin_seconds = 3600;
-  uint64_t oldest_bin = UINT64_MAX;  // That the root has cells of.
+  uint64_t oldest_bin = UINT64_MAX;  // That any worker has cells of.
 
   // These are the worker's own.
   uint64_t memory_bytes = UINT64_MAX;

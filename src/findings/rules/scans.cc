@@ -277,6 +277,20 @@ void set_hours(Finding& finding, std::vector<Key> bins) {
   finding.hours = std::move(bins);
 }
 
+bool is_undecided(const Targets& targets, const Tally& tally) {
+  for (const auto& [port, fan] : tally.counts.by_port) {
+    const double share =
+        Policy::is_web(port) ? kPolicy.web_busy_share : kPolicy.scattered_busy_share;
+    for (const auto& [site, it] : fan.by_site) {
+      const double most = share * it.hosts;
+      if (it.busy <= most && it.busy + it.maybe_busy > most &&
+          targets.ports.at(port).has_site(site))
+        return true;
+    }
+  }
+  return false;
+}
+
 Targets judge(Key source, const Tally& tally) {
   const SourceCounts& counts = tally.counts;
   Targets targets;

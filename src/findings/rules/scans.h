@@ -5,6 +5,9 @@
 
 namespace tidecp::findings {
 
+// Whether the hosts that may be busy would decide if the targets are a scattered scan.
+bool is_undecided(const Targets& targets, const Tally& tally);
+
 // Those of a source's fans that meet the rule of a scan.
 Targets judge(Key source, const Tally& tally);
 

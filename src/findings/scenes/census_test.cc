@@ -342,6 +342,35 @@ TEST(BusyHosts, ForgetsExpiredCallersWithoutReadingTheFiles) {
   }
 }
 
+// A service is in use in only one hour. A source tries all of its servers in the last.
+TEST(BusyHosts, ClientsCountUntilTheyExpireAndNoLonger) {
+  const Terms terms{.retained_bins = 8, .most_reread_cells = 0};
+  for (const bool is_shared : {false, true}) {
+    for (const uint64_t hour_of_use : {0, 1}) {
+      SoloTeam team;
+      CellStore store = Traffic().store();
+      if (is_shared) store.recut(tiles_of(team));
+      BusyHosts busy;
+      for (uint32_t hour = 0; hour <= 8; ++hour) {
+        Traffic traffic;
+        for (uint32_t i = 0; i < 8000; ++i) traffic.add(ipv4(1000 + i), kVictim, 443, hour);
+        for (uint32_t i = 0; i < 20 * 300 && hour == hour_of_use; ++i)
+          traffic.add(ipv4(i / 300), ipv4(mix(i % 300)), 8443, hour, 20);
+        for (uint32_t i = 0; i < 300 && hour == 8; ++i)
+          traffic.add(kAttacker, ipv4(mix(i)), 8443, hour);
+        const tensor::Cells changes = store.apply(traffic.entries);
+        if (hour == 8) store.drop_before(hour_of(1).first);
+        busy.update(store, changes, terms);
+      }
+      DeepSurveyor surveyor;
+      surveyor.adopt(busy);
+      const auto found = sorted(surveyor.survey_all(team, store, {}, terms));
+      EXPECT_EQ(found.size(), hour_of_use == 0) << is_shared;
+      EXPECT_EQ(found, sorted(full_survey(team, store))) << is_shared;
+    }
+  }
+}
+
 TEST(Census, FindsTheSureCallersThatItHasNoMemoryFor) {
   Traffic traffic;
   traffic.add_noise(1, 80'000, kHours);

@@ -111,14 +111,14 @@ void BusyHosts::start(const tensor::CellStore& store, const Terms& terms) {
   for (Generation& it : generations_) it.resize(known_.size(), circles_);
 }
 
-// Returns false if too little would be left. Expired clients must hide no scan, so it forgets
-// early. That makes no more difference than a few times as many workers do.
+// Returns false if too little would be left. Expired clients must hide no scan, so a generation
+// fades early.
 bool BusyHosts::age(const tensor::CellStore& store, const Terms& terms) {
   const std::map<Key, int64_t> bins = store.nonzeros_by_time();
   if (bins.empty() || !oldest_bin_) return false;
   const uint64_t oldest = bins.begin()->first.low;
   if (oldest <= *oldest_bin_) {
-    oldest_bin_ = std::max(oldest, generations_.front().first_bin);
+    oldest_bin_ = std::max(oldest, living().front().first_bin);
     return true;
   }
   const uint64_t young = generations_.back().first_bin;
@@ -126,7 +126,8 @@ bool BusyHosts::age(const tensor::CellStore& store, const Terms& terms) {
   for (const auto [bin, cells] : bins) left += bin.low >= young ? cells : 0;
   if (generations_.size() == 1 || oldest > young) return false;
   if (store.nonzeros() <= terms.most_reread_cells || left < store.nonzeros() / 4) return false;
-  generations_.front() = std::exchange(generations_.back(), {young + span_seconds_});
+  if (std::exchange(has_faded_, true)) generations_.erase(generations_.begin());
+  generations_.push_back({young + span_seconds_});
   oldest_bin_ = young;
   return true;
 }
@@ -215,6 +216,7 @@ void BusyHosts::add(const tensor::Cells& cells, const tensor::CellStore& store) 
 
 void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& changes,
                        const Terms& terms) {
+  if (const auto whole = std::exchange(whole_, {})) *this = *whole;
   const int64_t stored = store.nonzeros();
   uncounted_ += std::max<int64_t>(stored - std::exchange(stored_, stored) - changes.nonzeros(), 0);
   if (uncounted_ <= stored / 4 && follow(store, terms)) return add(changes, store);
@@ -222,11 +224,21 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
   add(store.cells(), store);
 }
 
+const BusyHosts& BusyHosts::whole(const tensor::CellStore& store, const Terms& terms) const {
+  if (!whole_) {
+    const auto counted = std::make_shared<BusyHosts>();
+    counted->update(store, {}, terms);
+    whole_ = counted;
+  }
+  return *whole_;
+}
+
 // Its own, and those of the circle.
-std::pair<Marks, Marks> BusyHosts::marks_at(tensor::Index destination, uint64_t circle) const {
+std::pair<Marks, Marks> BusyHosts::marks_at(tensor::Index destination, uint64_t circle,
+                                            std::span<Generation> generations) const {
   Marks own;
   Marks of_circle;
-  for (Generation& it : generations_) {
+  for (Generation& it : generations) {
     own = joined(own, load(it.by_host[destination]));
     if (has_sites())
       of_circle = joined(of_circle, load(it.by_circle[spot_of(destination, circle)]));
@@ -237,13 +249,14 @@ std::pair<Marks, Marks> BusyHosts::marks_at(tensor::Index destination, uint64_t 
   return {own, of_circle};
 }
 
-bool BusyHosts::is_busy(tensor::Index destination, uint64_t circle) const {
-  const auto [own, of_circle] = marks_at(destination, circle);
+bool BusyHosts::is_busy(tensor::Index destination, uint64_t circle,
+                        std::span<Generation> generations) const {
+  const auto [own, of_circle] = marks_at(destination, circle, generations);
   return are_busy(own) && are_busy(of_circle);
 }
 
 bool BusyHosts::has_many_callers(tensor::Index destination, uint64_t circle) const {
-  return is_settled(destination) || has_many(marks_at(destination, circle).first.callers);
+  return is_settled(destination) || has_many(marks_at(destination, circle, living()).first.callers);
 }
 
 }  // namespace tidecp::findings

@@ -65,8 +65,8 @@ void add_leading_hosts(const Outline& outline, std::vector<Aim>& aims) {
   make_distinct(aims);
 }
 
-// Of a source that is not shared.
-std::vector<Packed> scans_of(const SourceCounter& counter, const Part& part) {
+// Of a source that is not shared. Nothing if it takes a whole counter to decide.
+std::optional<std::vector<Packed>> scans_of(const SourceCounter& counter, const Part& part) {
   Nomination named = counter.nominate(part);
   if (!named.is_complete()) {
     SoloTeam alone;
@@ -80,8 +80,12 @@ std::vector<Packed> scans_of(const SourceCounter& counter, const Part& part) {
     named.aims.resize(std::min(named.aims.size(), kPolicy.most_aims));
   }
   Targets targets = targets_of(part.source, named.outline, named.aims);
-  if (!targets.empty()) targets = judge(part.source, counter.count(part, targets, Keep::kNone));
-  if (targets.empty()) return {};
+  if (!targets.empty()) {
+    const Tally tally = counter.count(part, targets, Keep::kNone);
+    if (is_undecided(targets, tally)) return std::nullopt;
+    targets = judge(part.source, tally);
+  }
+  if (targets.empty()) return std::vector<Packed>();
   return describe_scans(part.source, targets, counter.count(part, targets, Keep::kAll));
 }
 
@@ -90,12 +94,17 @@ std::vector<Packed> scans_of(const SourceCounter& counter, const Part& part) {
 // A few at a time, since only the best are kept.
 void ScanSurvey::add_own(const SourceCounter& counter, std::span<const Part> parts) {
   constexpr size_t kAtOnce = 1 << 14;
+  std::vector<Part> undecided;
   for (size_t first = 0; first < parts.size(); first += kAtOnce) {
-    std::vector<std::vector<Packed>> found(std::min(kAtOnce, parts.size() - first));
+    std::vector<std::optional<std::vector<Packed>>> found(std::min(kAtOnce, parts.size() - first));
     parallel_for(found.size(),
                  [&](size_t i, int /*slot*/) { found[i] = scans_of(counter, parts[first + i]); });
-    for (std::vector<Packed>& it : found) scans_.add({std::move(it)});
+    for (size_t i = first; std::optional<std::vector<Packed>> & it : found) {
+      it ? scans_.add({*std::move(it)}) : undecided.push_back(parts[i]);
+      ++i;
+    }
   }
+  if (!undecided.empty()) add_own(counter.whole(), undecided);
 }
 
 void ScanSurvey::add_shared(const SourceCounter& counter, const Part& part,
@@ -268,8 +277,11 @@ ScanSurvey::Result ScanSurvey::finish(Team& team, const SourceCounter& counter) 
   const auto count = [&](const std::map<Key, Targets>& questions, Keep keep) {
     return answer<Tally>(team, questions, [&](Shared& source, const Targets& targets) {
       Memo& last = keep == Keep::kAll ? source.labels : source.counts;
-      if (const uint64_t asked = checksum(wire::encode(targets)); last.targets != asked)
+      if (const uint64_t asked = checksum(wire::encode(targets)); last.targets != asked) {
         last = {asked, counter.count(source.part, targets, keep)};
+        if (keep == Keep::kNone && is_undecided(targets, last.tally))
+          last.tally = counter.whole().count(source.part, targets, keep);
+      }
       return last.tally;
     });
   };

@@ -93,7 +93,11 @@ class Tallier {
     spread.flows += fibre.flows;
     spread.least_hash = std::min(spread.least_hash, hash(host));
     spread.passes.add_target(fibre.beats);
-    spread.busy += busy_.contains(fibre.host, circle_of(source, host));
+    if (const uint64_t circle = circle_of(source, host); busy_.contains(fibre.host, circle)) {
+      ++spread.busy;
+    } else {
+      spread.maybe_busy += busy_.may_contain(fibre.host, circle);
+    }
     if (targets_.ports.at(port).networks.contains(network_of(host)))
       ++fan.by_network[network_of(host)];
   }
