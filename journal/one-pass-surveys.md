@@ -79,7 +79,13 @@ On `hunt` with 3M entries, both builds listed the same 326 findings on one node,
 - **Misra-Gries votes for only the fibres that stand out.** I saw before it ran that a key can then be lost: the slack of the other fibres and the evictions add up. A port that stands out votes with all of its fibres.
 - **I expected 26 ns a cell.** I had priced a cache miss that is fetched ahead at 4 ns. Translating a file's numbers alone takes 13 to 19 ns a cell here.
 
-Generations forget early, so a quick survey may see as little as a quarter of the window's callers. A worker of four sees no more. A store under 5M cells is counted anew at each expiry, since a small site's servers may have no callers at night.
+**Forgetting a generation gave false scans.** I had argued that a quarter of the window's callers is what a worker of four sees anyway. But that is a sample of sources, and this is a span of time: a service that was in use only in the older half lost all of its callers, and its next client was a scattered scan (`BusyHosts.ClientsCountUntilTheyExpireAndNoLonger`). Now the old generation only fades. A host that is busy with it and not without is counted as maybe busy. If such hosts would decide a scan, the worker counts its store anew, at most once for each expiry and surveyor. That takes 4 more bytes for each destination. How often it happens on a real feed was not measured.
+
+**The root's oldest bin is not the window's.** With one cell in that bin, on another node, an attack in its probe's bin went uncounted (399 flows for 1,300). The workers now agree on the least.
+
+**A call that is heavy from the start may hide no probe.** A scanner tried 100 ports of one host and 500 of another, and its heavy use of port 443 of the first was counted as an attack. Now such a call counts only if its victim got most of the scan's ports.
+
+A store under 5M cells is counted anew at each expiry, since a small site's servers may have no callers at night.
 
 ## The door for sparse patterns
 

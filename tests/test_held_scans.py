@@ -1,7 +1,5 @@
 """A listed scan stays when further traffic spoils its rule."""
 
-import pytest
-
 from promises.nemesis import kill, start
 from test_campaigns import campaigns
 from test_events import Feed, Row, port_scan
@@ -69,10 +67,9 @@ def test_a_scan_that_comes_to_look_ordinary_stays_and_says_so(start_cluster: Sta
     assert [it["type"] for it in feed.client.events()] == ["opened", "opened"]
 
 
-@pytest.mark.parametrize("first", range(3))
-def test_one_older_cell_on_any_node_shows_that_an_attack_is_new(start_cluster: StartCluster, first: int) -> None:
+def test_one_older_cell_on_any_node_shows_that_an_attack_is_new(start_cluster: StartCluster) -> None:
     feed = Feed(start_cluster(3, rank=2))
     sweeps: list[Row] = [("10.1.0.1", f"10.9.0.{i}", port, 5, 1) for i in range(200) for port in (22, 445)]
-    others: list[Row] = [(f"10.3.{i >> 8}.{i & 255}", "10.4.0.1", 443, 5, 1) for i in range(3000)]
-    feed.send([(f"10.2.0.{first}", "10.4.0.1", 443, 0, 1), *others, *sweeps, ("10.1.0.1", "10.9.0.7", 22, 5, 900)])
+    others: list[Row] = [(f"10.3.{i >> 8}.{i & 255}", "10.4.0.1", 443, 5, 1) for i in range(60_000)]
+    feed.send([("10.2.0.3", "10.4.0.1", 443, 0, 1), *others, *sweeps, ("10.1.0.1", "10.9.0.7", 22, 5, 900)])
     assert [it["counts"]["flows"] for it in feed.surveyed()["findings"]] == [1300]

@@ -312,28 +312,24 @@ TEST(Held, AHeavyCallHidesAProbeOnlyIfItsVictimGotMostPorts) {
 }
 
 // A survey's copy of the store shares its dictionaries with the live one.
-TEST(Held, ASourceThatArrivesDuringASurveyIsNotRead) {
-  SoloTeam team;
-  const tensor::CellStore scanned = pass(Shape::kBlock, 0).store();
-  const Book book = book_of(full_survey(team, scanned));
-  Traffic before;
-  before.add_noise(1, 1000, 6);
-  tensor::CellStore live = before.store();
-  const tensor::CellStore copy = live;
-  const Terms terms;
-  const FibreReader reader(copy, terms);
-  BusyHosts busy;
-  busy.update(copy, copy.cells(), terms);
+TEST(Held, ASourceThatReachesAnEmptyWorkerDuringASurveyIsNotRead) {
+  const Traffic scan = pass(Shape::kBlock, 0);
+  study::run_team(2, [&](Team& team) {
+    SoloTeam alone;
+    const Book book = book_of(full_survey(alone, scan.store()));
+    tensor::CellStore live = (team.is_root() ? scan : Traffic()).store();
+    const tensor::CellStore copy = live;
+    const Terms terms;
+    const FibreReader reader(copy, terms);
+    BusyHosts busy;
+    busy.update(copy, {}, terms);
+    live.apply(scan.entries);
 
-  Traffic more;
-  for (uint32_t i = 0; i < 200'000; ++i) more.add(ipv4(i), kVictim, 443, 0);
-  live.apply(more.entries);
-  live.apply(scanned.cells().entries());
-  Scans scans;
-  Recounts recounts;
-  hold_scans(team, {reader, busy}, book, {.sources = std::vector{kAttacker}}, scans, recounts);
-  EXPECT_EQ(recounts.by_subject.size(), 1);
-  EXPECT_THAT(scans.found, testing::IsEmpty());
+    Scans scans;
+    Recounts recounts;
+    hold_scans(team, {reader, busy}, book, {}, scans, recounts);
+    if (team.is_root()) EXPECT_EQ(scans.found.at(0).unpack().flows, 200);
+  });
 }
 
 TEST(Held, MoreProbesBringNoOrdinaryUseIntoAScan) {
