@@ -46,6 +46,24 @@ The same book counts each sensor's entries as its batches are admitted. Asking a
 
 They shifted the simulation's timing, and seed 80 then met a save that sealed the same bin for ever. That was a fault of the saves, and is fixed there.
 
+## What a second tester found
+
+A model that had written none of this used it on three nodes with TLS.
+
+| Fault | Cause and fix |
+|---|---|
+| **A query or decomposition with another `site` stopped the node**, and a client's retries would stop the rest. | The 403 was thrown in the query's plan, which runs in a task, and a task passes on only an `Error`. The filters now refuse as they are read. The walk of all routes had tried another site's hosts and tags, but not its name. |
+| A sensor that had sent rows of no site, and then north's, was north's with all its cursors. | Rows of no site make no claim. The first claim now counts them. |
+| Nine of ten ways to write another site's address in a note passed, such as `src:203.0.113.1` or an arrow. | Notes were split at a list of marks. An address is now sought after any mark. |
+| A known-good entry showed south's author and reason after the table had given its host to north. | They follow the rule for notes. |
+
+Two stay open, with tests in `test_sites_apart.py`:
+
+- `sensors_of_0.7.0_have_no_sites`. Calling every old sensor shared would keep its cursors from all, but then no old collector could change to a bound token. The operator should be able to say whose an old sensor is, and `ingest` should stop until then.
+- `known_good_hides_a_scan_of_another_site`. An entry would have to keep its token's sites, and surveys pass over it where the other end is another site's. Surveys do not know the table of networks.
+
+Of 52 ways in which people and spreadsheets save the table, none was misread. Eight were refused with their line, among them a title above the header. `South` and `south` are two sites, with no warning.
+
 ## What stands in the way
 
 A bound token still learns totals: the numbers of cells and batches, the gaps between event ids, and a shared scan's score and hours. Rows between public hosts of no site are taken from any collector, and count in everyone's rules for crowded destinations.

@@ -23,11 +23,11 @@ from receivers import Plant, plant
 from test_access import make_keys, transport_for
 from test_console import browser
 from test_hashed_hosts import PREVIOUS
-from test_ledger import ask, put
+from test_ledger import ask, latest, put
 from test_networks import await_findings, port_scan
 from test_python_client import Client  # type: ignore[attr-defined]
 from test_tokens import Secured, secured
-from trial import TIDECP, run, tidecp
+from trial import TIDECP, StartCluster, run, tidecp
 
 __all__ = ["browser", "plant", "secured"]
 
@@ -38,6 +38,7 @@ TABLE = """network,name,site,tags
 192.0.2.66,Bad server,,threat
 """
 SERVER = "192.0.2.66"
+OWN_SCANNER = "10.1.0.1@north"
 # Nothing of north's looks like these. 172.31/16 is the operator's own network, which is of no site.
 OF_OTHERS = re.compile(r"(?i)south|203\.0\.113\.|10\.77\.|172\.31\.|192\.0\.2\.77")
 NARROWED = {
@@ -225,6 +226,56 @@ def test_known_good_entries_keep_to_the_sites(provider: Provider) -> None:
     assert [it["host"] for it in provider.client(provider.south).known_good()] == ["10.77.9.9@south"]
 
 
+def test_a_query_for_another_site_is_refused_and_stops_no_node(provider: Provider) -> None:
+    secured = provider.secured
+    for node, path in zip(secured.cluster.nodes, ("/v1/query", "/v1/decompose"), strict=False):
+        assert secured.request(provider.north, node, "POST", path, '{"site": ["north", "south"]}').status == 403
+        assert secured.request(provider.north, node, "POST", path, '{"site": "north"}').status == 200
+
+
+def test_a_tensor_of_no_flows_has_no_cells_for_a_bound_token(start_cluster: StartCluster, tmp_path: Path) -> None:
+    secured = Secured(start_cluster, tmp_path, "--modes", 3)
+    latest(secured.cluster, ask(secured.cluster, "PUT", "/v1/batches/p/0", "mode1,mode2,mode3,value\n1,2,3,1\n").json()["version"])
+    token = tidecp("tokens", "add", "ann", "--role", "read", "--site", "north", *secured.as_admin).strip()
+    secured.await_everywhere(token, 200)
+    for path in ("/v1/query", "/v1/decompose"):
+        assert secured.request(token, secured.cluster.nodes[0], "POST", path, "{}").status == 403
+
+
+def test_anothers_address_is_seen_however_a_note_spells_it(provider: Provider) -> None:
+    admin, north, finding = provider.client(provider.admin), provider.client(provider.north), provider.ids[OWN_SCANNER]
+    forms = (
+        "src:{}",
+        "{}->x",
+        "x->{}",
+        "\u201c{}\u201d",
+        "*{}*",
+        "{}:443",
+        "{}\u2019s",
+        "{}\u00a0x",
+        "a|{}|b",
+        "({}).",
+    )
+    own = [form.format(it) for form in forms for it in (OWN_SCANNER, "198.51.100.1", "2001:db8::1")]
+    others = [form.format(it) for form in forms for it in ("10.77.0.5@south", "203.0.113.1", "fd00::1@south")]
+    for note in (*others, "203.0.113.1.443", "203.0.113[.]1", "203.0.113.1-9", " ".join(own)):
+        admin.triage(finding, note=note)
+    notes = [it["text"] for it in north.finding(finding)["notes"]]
+    assert (notes[-1], [it for it in notes if OF_OTHERS.search(it)]) == (" ".join(own), [])
+
+
+def test_a_known_good_entry_shows_no_words_of_another_site(provider: Provider) -> None:
+    admin, north = provider.client(provider.admin), provider.client(provider.north)
+    admin.replace_networks(f"{TABLE}198.18.0.0/24,,south,\n")
+    provider.client(provider.south).add_known_good("198.18.0.1", reason="South's payroll")
+    admin.replace_networks(f"{TABLE}198.18.0.0/24,,north,\n")
+    admin.add_known_good("198.18.0.2", reason="Like 10.77.0.5@south")
+    admin.add_known_good("198.18.0.3", reason="A monitor")
+    entries = [(it["author"], it["reason"]) for it in north.known_good() if it["host"].startswith("198.18.")]
+    admin.replace_networks(TABLE)
+    assert entries == [(None, None), ("admin.token", None), ("admin.token", "A monitor")]
+
+
 def test_alerts_and_the_console_keep_to_the_sites(
     provider: Provider, plant: Plant, browser: Browser, tmp_path: Path
 ) -> None:
@@ -272,10 +323,11 @@ def test_batches_keep_to_the_sites_and_their_sensors(secured: Secured, tmp_path:
         200
     ] * 4
     assert send(tokens["south"], "s:1/0?site=south") == 200
+    assert [send(admin, it) for it in ("former:1/0", "former:2/0?site=north")] == [200] * 2
     for batch in (
         "n/0",
         "n/0?site=south",
-        *(f"{it}?site=north" for it in ("s:1/1", "s:2/0", "s~x/0", "ours/1", "mixed/2")),
+        *(f"{it}?site=north" for it in ("s:1/1", "s:2/0", "s~x/0", "ours/1", "mixed/2", "former:1/1")),
     ):
         assert send(north, batch) == 403, batch
     assert send(north, "n/0?site=north", SERVER, "203.0.113.1") == 403
@@ -283,6 +335,7 @@ def test_batches_keep_to_the_sites_and_their_sensors(secured: Secured, tmp_path:
     assert secured.ask(north, "GET", "/v1/producers").json() == {"producers": ["n", "old"]}
     sensors = secured.ask(north, "GET", "/v1/sensors").json()["sensors"]
     assert [(it["name"], it["entries"], it["sites"]) for it in sensors] == [
+        ("former", None, ["north"]),
         ("mixed", None, ["north"]),
         ("n", 1, ["north"]),
         ("old", 2, ["north"]),

@@ -62,8 +62,12 @@ Arguments CellFilter::with(std::initializer_list<std::string_view> fields) {
                    with_body({kEachMode, "from", "to", "site", "tag", "direction"}, of_a_read()));
 }
 
-CellFilter::CellFilter(const Body& body, const Schema& schema)
-    : first_(time_of(body, "from", schema)), end_(time_of(body, "to", schema)), ends_(body) {
+CellFilter::CellFilter(const Body& body, const Caller& caller, const Schema& schema)
+    : first_(time_of(body, "from", schema)),
+      end_(time_of(body, "to", schema)),
+      ends_(body, caller) {
+  if (caller.is_bound() && !schema.is_flows())
+    throw Rejection(403, "this tensor is not of flows, so no cell is of the token's sites");
   if (!ends_.empty() && !schema.is_flows())
     throw Error(Code::kInvalid, "only a tensor of flows has sites, tags and directions");
   if (first_ && end_ && *end_ < *first_) throw Error(Code::kInvalid, "from is later than to");
@@ -117,8 +121,6 @@ query::Query CellFilter::at(const View& view, const Caller& caller, NetworkServi
   if (sets.sources) query.narrow(flows::kSrc, flows::KeyRanges(sets.sources->ranges()));
   if (sets.destinations) query.narrow(flows::kDst, flows::KeyRanges(sets.destinations->ranges()));
   if (const auto scope = SiteScope::of(caller, networks, view.notation().sites())) {
-    if (!view.notation().schema().is_flows())
-      throw Rejection(403, "this tensor is not of flows, so no cell is of the token's sites");
     query.ends.sets.emplace_back(scope->own().ranges());
     for (const int mode : {flows::kSrc, flows::kDst}) query.narrow(mode, scope->peers());
   }

@@ -16,9 +16,10 @@ class CellFilter {
   // The arguments of a route that has those fields, and these.
   static Arguments with(std::initializer_list<std::string_view> fields);
 
-  CellFilter(const Body& body, const flows::Schema& schema);  // Throws kInvalid.
+  // Throws kInvalid, or a Rejection of 403 if the caller may not ask that.
+  CellFilter(const Body& body, const Caller& caller, const flows::Schema& schema);
 
-  // It keeps a bound caller to its sites.
+  // It keeps a bound caller to its sites. It runs in a node's task, which a Rejection would stop.
   query::Query at(const View& view, const Caller& caller, NetworkService& networks,
                   std::vector<uint8_t> group_by) const;
 

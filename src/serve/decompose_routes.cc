@@ -45,7 +45,7 @@ void add_findings(json::object& document, const decompose::Model& model,
 void post_decompose(const Services& services, Call& call) {
   const Body& body = call.body();
   const Settings settings = services.cluster.settings();
-  const CellFilter filter(body, settings.schema);
+  const CellFilter filter(body, call.caller(), settings.schema);
   const auto wanted = wanted_findings(body, settings.schema);
   decompose::FindingCells chosen;
   const decompose::Request request{

@@ -15,14 +15,16 @@ Names list_of(const Body& body, std::string_view name) {
 }  // namespace
 
 EndFilter::EndFilter(const Call& call)
-    : EndFilter(call.list("site"), call.list("tag"), call.text("direction")) {}
+    : EndFilter(call.caller(), call.list("site"), call.list("tag"), call.text("direction")) {}
 
-EndFilter::EndFilter(const Body& body)
-    : EndFilter(list_of(body, "site"), list_of(body, "tag"), body.text("direction")) {}
+EndFilter::EndFilter(const Body& body, const Caller& caller)
+    : EndFilter(caller, list_of(body, "site"), list_of(body, "tag"), body.text("direction")) {}
 
-EndFilter::EndFilter(Names sites, const Names& tags, const std::optional<std::string>& direction)
+EndFilter::EndFilter(const Caller& caller, Names sites, const Names& tags,
+                     const std::optional<std::string>& direction)
     : sites_(std::move(sites)) {
   std::ranges::for_each(sites_, flows::check_site_name);
+  for (const std::string& site : sites_) insist_on_site(caller, site);
   for (const std::string& text : tags) {
     const std::vector<std::string_view> words = networks::tags_in(text);
     if (words.empty()) throw Error(Code::kInvalid, "{} is no tag", flows::excerpt(text));
@@ -46,7 +48,6 @@ EndFilter::EndFilter(Names sites, const Names& tags, const std::optional<std::st
 EndFilter::Sets EndFilter::sets(const Caller& caller, NetworkService& networks,
                                 const flows::Sites& sites) const {
   if (empty()) return {};
-  for (const std::string& site : sites_) insist_on_site(caller, site);
   const HostSets hosts = networks.host_sets(sites);
   Sets sets;
   if (!sites_.empty()) sets.at_either.push_back(hosts.of_sites(sites_));

@@ -18,14 +18,14 @@ class EndFilter {
     bool empty() const { return at_either.empty() && !sources; }
   };
 
-  // These read a request's arguments, or its body. They throw kInvalid.
+  // These read a request's arguments, or its body. They throw kInvalid, or a Rejection of 403 for a
+  // site to which the caller is not bound.
   explicit EndFilter(const Call& call);
-  explicit EndFilter(const Body& body);
+  EndFilter(const Body& body, const Caller& caller);
 
   bool empty() const { return sites_.empty() && tags_.empty() && !direction_; }
 
   // Throws kUnavailable if it needs the table of networks, and this node has not read that.
-  // Throws a Rejection of 403 for a site to which the caller is not bound.
   Sets sets(const Caller& caller, NetworkService& networks, const flows::Sites& sites) const;
 
  private:
@@ -35,7 +35,8 @@ class EndFilter {
     bool is_to_inside;
   };
 
-  EndFilter(Names sites, const Names& tags, const std::optional<std::string>& direction);
+  EndFilter(const Caller& caller, Names sites, const Names& tags,
+            const std::optional<std::string>& direction);
 
   Names sites_;
   Names tags_;

@@ -1,8 +1,11 @@
 #include "serve/finding_scope.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
 #include "findings/policy.h"
 #include "findings/reach.h"
-#include "flows/text.h"
+#include "flows/address.h"
 
 namespace tidecp::serve {
 namespace {
@@ -66,6 +69,27 @@ void cut(ShownFinding& shown, const Networks& sources, const Networks& destinati
   }
   it.seen_before.reset();
   shown.unknown.flows = true;
+}
+
+// The letters, digits and such marks that the text begins with.
+std::string_view word_of(std::string_view text, std::string_view marks = {}) {
+  return {text.begin(), std::ranges::find_if(text, [&](char it) {
+            return !absl::ascii_isalnum(it) && marks.find(it) == marks.npos;
+          })};
+}
+
+// Takes the longest address off the start of the text. A port may follow, after a colon or a dot.
+std::optional<Key> take_address(std::string_view& text) {
+  constexpr size_t kLongestAddress = 45;
+  for (std::string_view word = word_of(text.substr(0, kLongestAddress), ".:");;) {
+    if (const std::optional<Key> address = flows::parse_address(word)) {
+      text.remove_prefix(word.size());
+      return address;
+    }
+    const size_t mark = word.find_last_of(".:");
+    if (mark == word.npos) return std::nullopt;
+    word = word.substr(0, mark);
+  }
 }
 
 }  // namespace
@@ -143,7 +167,6 @@ bool FindingScope::shares_triage(const ShownFinding& shown) const {
   return !now || now->is_shared;
 }
 
-// Whether it is the name of a token that is bound only to other sites.
 bool FindingScope::is_stranger(const std::string& token) const {
   const auto found = tokens_->find(token);
   if (found == tokens_->end()) return false;
@@ -153,18 +176,20 @@ bool FindingScope::is_stranger(const std::string& token) const {
 }
 
 bool FindingScope::names_foreign_host(std::string_view text) const {
-  std::vector<std::string_view> words;
-  flows::split_into(words, text, absl::ByAnyChar(" \t\r\n,;!?/()[]<>\"'`="), absl::SkipEmpty());
-  return std::ranges::any_of(words, [&](std::string_view word) {
-    word = word.substr(0, word.find_last_not_of('.') + 1);
-    const size_t at = word.find('@');
-    std::optional<Key> address = flows::parse_address(word.substr(0, at));
-    if (!address) address = flows::parse_address(word.substr(0, word.rfind(':')));  // Less a port.
-    if (!address) return false;
-    if (at == word.npos) return sites_.foreign().contains(*address);
-    const std::string_view site = word.substr(at + 1);
-    return !sites_.has_site(site.substr(0, site.find(':')));
-  });
+  const std::string plain = absl::StrReplaceAll(std::string(text), {{"[.]", "."}, {"[:]", ":"}});
+  for (std::string_view rest = plain; !rest.empty();) {
+    const std::optional<Key> address = take_address(rest);
+    if (!address) {
+      rest.remove_prefix(std::min(rest.size(), word_of(rest).size() + 1));
+    } else if (rest.starts_with('@')) {
+      const std::string_view site = word_of(rest.substr(1), ".-_");
+      const std::string_view bare = site.substr(0, site.find_last_not_of(".-_") + 1);
+      if (!sites_.has_site(site) && !sites_.has_site(bare)) return true;
+    } else if (sites_.foreign().contains(*address)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // A finding may once have been shared, or another site's, which the cluster does not remember.

@@ -33,12 +33,13 @@ class FindingScope {
 
   findings::Case case_of(const findings::Case& stored, const ShownFinding& shown) const;
 
+  // Whether it is the name of a token that is bound only to other sites.
+  bool is_stranger(const std::string& token) const;
+  bool names_foreign_host(std::string_view text) const;
+
  private:
   FindingScope(SiteScope sites, Shared<findings::Book> latest, Shared<access::Tokens> tokens)
       : sites_(std::move(sites)), latest_(std::move(latest)), tokens_(std::move(tokens)) {}
-
-  bool is_stranger(const std::string& token) const;
-  bool names_foreign_host(std::string_view text) const;
 
   SiteScope sites_;
   Shared<findings::Book> latest_;

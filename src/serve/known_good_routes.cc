@@ -4,8 +4,8 @@
 #include "flows/number.h"
 #include "flows/timestamp.h"
 #include "serve/documents.h"
+#include "serve/finding_scope.h"
 #include "serve/routes.h"
-#include "serve/site_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -127,21 +127,27 @@ bool is_own(const SiteScope& scope, const KnownGoodEntry& entry) {
          !(peer && scope.is_foreign(*peer));
 }
 
-KnownGoodList seen_by(const std::optional<SiteScope>& scope, KnownGoodList list) {
-  if (scope) std::erase_if(list, [&](const KnownGoodEntry& it) { return !is_own(*scope, it); });
+// The table of networks may since have given an entry's hosts to another site.
+KnownGoodList seen_by(const std::optional<FindingScope>& scope, KnownGoodList list) {
+  if (!scope) return list;
+  std::erase_if(list, [&](const KnownGoodEntry& it) { return !is_own(scope->sites(), it); });
+  for (KnownGoodEntry& it : list) {
+    if (scope->is_stranger(it.author)) it.author = it.reason = "";
+    if (scope->names_foreign_host(it.reason)) it.reason.clear();
+  }
   return list;
 }
 
 // No site may fill the list that all share.
-void insist_on_own(const SiteScope& scope, const KnownGoodList& list,
+void insist_on_own(const FindingScope& scope, const KnownGoodList& list,
                    const findings::KnownGoodChange& change) {
   for (const KnownGoodList* entries : {&change.add, &change.remove}) {
     for (const KnownGoodEntry& entry : *entries) {
-      if (is_own(scope, entry)) continue;
+      if (is_own(scope.sites(), entry)) continue;
       throw Rejection(403,
                       fmt::format("the entry for {} is not only of this token's sites: its host "
                                   "or its peer must be, as with the peer ::/0@{}",
-                                  entry.host, scope.names().front()));
+                                  entry.host, scope.sites().names().front()));
     }
   }
   const size_t most = findings::kPolicy.most_known_good / kOwnOneIn;
@@ -151,8 +157,7 @@ void insist_on_own(const SiteScope& scope, const KnownGoodList& list,
 
 void get_list(const Services& services, Call& call) {
   const auto list = services.findings.known_good({});
-  reply_with(seen_by(SiteScope::of(call.caller(), services.networks, {}), *list), time(nullptr),
-             call);
+  reply_with(seen_by(FindingScope::of(services, call.caller(), {}), *list), time(nullptr), call);
 }
 
 void change_list(const Services& services, Call& call) {
@@ -175,7 +180,7 @@ void change_list(const Services& services, Call& call) {
     entry.time = now;
   }
   insist_on_room({}, change);
-  const auto scope = SiteScope::of(call.caller(), services.networks, {});
+  const auto scope = FindingScope::of(services, call.caller(), {});
   if (scope) insist_on_own(*scope, *services.findings.known_good({}), change);
   const auto list = services.findings.known_good(change);
   insist_on_room(*list, change);

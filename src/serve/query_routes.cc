@@ -131,7 +131,7 @@ void warn_of_rough_findings(size_t count, json::object& document) {
 void post_query(const Services& services, Call& call) {
   const Body& body = call.body();
   const flows::Schema schema = services.cluster.settings().schema;
-  const CellFilter filter(body, schema);
+  const CellFilter filter(body, call.caller(), schema);
   const auto wanted = wanted_findings(body, schema);
   const bool allows_rough = body.flag("rough");
   const std::vector<uint8_t> group_by = group_by_of(body, schema);

@@ -29,8 +29,10 @@ bool SensorBook::would_take(const State& state, const ClaimSensor& claim) const 
 
 void SensorBook::apply(const Entry& entry, const ClaimSensor& claim) {
   if (!would_take(entry.state, claim)) return;
-  std::set<std::string>& sites = sensors[claim.sensor].sites;
+  Sensor& sensor = sensors[claim.sensor];
+  std::set<std::string>& sites = sensor.sites;
   claimed += sites.empty() ? 1 : 0;
+  if (sites.empty() && sensor.entries > 0) sites.insert("");  // Rows of no site make no claim.
   for (const std::string& site : claim.sites) {
     if (!sites.contains(site)) sites.insert(sites.size() < kMostSitesOfSensor ? site : "");
   }
