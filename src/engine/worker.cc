@@ -260,6 +260,7 @@ Verifying Worker::verify(uint64_t seed) {
   if (progress_.verifying) throw Error(Code::kBusy, "a verification is already under way");
   const ledger::AttemptNumber attempt = site_.ledger.state().work.attempt;
   const auto request = progress_.verifying = std::make_shared<Verifying>(Verifying{seed});
+  site_.ledger.consensus().changed().notify();
   site_.ledger.wait_until(kNever, [&] {
     return request->result || request->lacks_room || site_.ledger.state().work.attempt != attempt;
   });

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cp/search/verify.h"
+#include "engine/attempt/pace_memory.h"
 #include "engine/attempt/rebuilt.h"
 #include "partition/evenness.h"
 
@@ -32,7 +33,7 @@ struct Progress {
   size_t stored_labels = 0;
   size_t dead_labels = 0;  // Stored ones that the first refresh after an upgrade will shed.
 
-  std::optional<Duration> credit;   // See Pace.
+  PaceMemory pace;
   std::optional<Time> surveyed_at;  // The end of the last full survey, or else its first attempt.
 
   bool recovering = false;

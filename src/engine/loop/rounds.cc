@@ -60,7 +60,7 @@ Step Rounds::await_step() {
     const std::optional<Step> step = scheduler_.decide(share_, unpublished_);
     team_.note_idle();
     if (step) return *step;
-    attempt_.site.ledger.consensus().changed().wait(env_.now() + 100ms);
+    attempt_.site.ledger.consensus().changed().wait(env_.now() + scheduler_.longest_sleep());
   }
 }
 
@@ -109,7 +109,7 @@ void Rounds::take(const Step& step, bool is_first) {
     const Duration took = env_.now() - started_at;
     progress_.round_time += took;
     progress_.busy_time += took - (team_.waited() - waited_before);
-    progress_.credit = step.credit;
+    progress_.pace = step.pace;
     progress_.refreshing_since =
         refreshes_.is_running() ? refreshes_.running_since() : checks_.running_since();
     if (!team_.is_root()) return;

@@ -68,7 +68,7 @@ class Rounds {
                                        &flushes_,   &checks_,  &copies_,
                                        &refreshes_, &window_,  &rebalances_};
   Scheduler scheduler_ GUARDED{attempt_, kinds_, locked(env_, [this]() LOCKED {
-                                 return progress_.credit;
+                                 return progress_.pace;
                                })};  // Only the root's decides.
 };
 

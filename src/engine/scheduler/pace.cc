@@ -41,7 +41,7 @@ struct Policy {
 
   // A load has eased once it needs less than this share of the rounds' time. It is above a half,
   // so that half of a load's rate is none. It must also have brought less than this share of the
-  // tensor meanwhile, or it would outgrow the refresh.
+  // tensor in a refresh's time, or it would outgrow the refresh.
   double least_pressure = 0.6;
   double least_growth = 0.25;
 
@@ -55,24 +55,25 @@ void Pace::Pressure::note(uint64_t entries, Duration took, uint64_t full_admissi
   passed_ += took;
   if (entries == 0) return;
   entries_ += entries;
-  largest_ = std::min(std::max(largest_, entries), full_admission);
+  largest_ = std::max(largest_, entries);
   seconds_an_entry_ = std::min(seconds_an_entry_, to_seconds(took) / entries);
-  needed_ += entries >= kPolicy.full * largest_ ? took : from_seconds(entries * seconds_an_entry_);
+  const bool is_large = entries >= std::min<double>(kPolicy.full * largest_, full_admission);
+  needed_ += is_large ? took : from_seconds(entries * seconds_an_entry_);
 }
 
-bool Pace::Pressure::has_eased(Duration span, double most_entries) {
-  if (passed_ < span) return false;
-  const bool has_eased = needed_ < kPolicy.least_pressure * passed_ && entries_ < most_entries;
+int Pace::Pressure::eased_spans(Duration span, uint64_t tensor) {
+  if (passed_ < span) return eased_spans_;
+  const bool has_eased =
+      needed_ < kPolicy.least_pressure * passed_ && entries_ < kPolicy.least_growth * tensor;
   passed_ = needed_ = {};
   entries_ = 0;
-  return has_eased;
+  eased_spans_ = has_eased ? eased_spans_ + 1 : 0;
+  return eased_spans_;
 }
-
-Pace::Pace(int rest, std::optional<Duration> credit)
-    : rest_(rest), credit_(credit.value_or(kPolicy.first_wait)) {}
 
 void Pace::observe(const Facts& facts) {
   const Facts before = std::exchange(facts_, facts);
+  if (facts_.refresh == 0s) facts_.refresh = before.refresh;
   if (before.version != 0) follow_credit(before);
   if (before.is_held) turn_.held += facts.now - before.now;
   if (backlog_ && is_over(before)) backlog_.reset();
@@ -138,14 +139,11 @@ bool Pace::is_over(const Facts& before) {
   const uint64_t stored = (facts_.pending - facts_.unstored) - (before.pending - before.unstored);
   if (before.is_held || (stored == 0 && !before.is_starved) || now < backlog.fed_at) return false;
   backlog.pressure.note(stored, now - before.now, facts_.full_admission);
+  const int eased = backlog.pressure.eased_spans(std::max(facts_.refresh, kPolicy.noticeable),
+                                                 facts_.nonzeros + facts_.pending);
   // A sender that is slower than the rounds, but too fast for versions, must not keep refreshes
   // busy.
-  const int refreshes = has_eased_ ? kPolicy.taking : 1;
-  const double most_entries = refreshes * kPolicy.least_growth * (facts_.nonzeros + facts_.pending);
-  if (!backlog.pressure.has_eased(std::max(refreshes * facts_.refresh, kPolicy.noticeable),
-                                  most_entries) ||
-      !is_load())
-    return false;
+  if (!is_load() || eased < (has_eased_ ? kPolicy.taking : 1)) return false;
   has_eased_ = true;
   return true;
 }
@@ -161,7 +159,9 @@ void Pace::follow_hold(const Facts& before) {
     turn_.first_held = facts_.now;
     turn_.first_held_entries = facts_.nonzeros + facts_.pending;
   }
-  if (!turn_.pending_before_hold) turn_.pending_before_hold = facts_.pending;
+  if (turn_.pending_before_hold) return;
+  turn_.pending_before_hold = facts_.pending;
+  turn_.last_held = facts_.now;
 }
 
 uint64_t Pace::share(double of_admission) const {
@@ -186,7 +186,7 @@ bool Pace::should_put_off() const {
     const bool is_worth_it =
         turn_.first_held
             ? facts_.pending >= kPolicy.dwarfing * turn_.first_held_entries
-            : is_worth_sharing(facts_.refresh) &&
+            : (facts_.refresh == 0s || is_worth_sharing(facts_.refresh)) &&
                   (facts_.pending >= share(kPolicy.trickle) || facts_.now < backlog_->fed_at);
     if (!is_worth_it) return false;
   }
@@ -221,6 +221,9 @@ std::optional<uint64_t> Pace::most_pending() const {
       facts_.now < *turn_.first_held + kPolicy.noticeable) {
     return std::nullopt;
   }
+  // A check may leave so little room that even a small batch beside it calls for another.
+  if (!facts_.awaits_refresh && facts_.now < turn_.last_held + kPolicy.longest_hold)
+    return std::nullopt;
   return std::min(*turn_.pending_before_hold + allowance(),
                   facts_.pending - facts_.unstored + kPolicy.most_unstored * facts_.full_admission);
 }

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <optional>
 
-#include "base/types.h"
+#include "engine/attempt/pace_memory.h"
 
 namespace tidecp::engine {
 
@@ -38,13 +38,12 @@ class Pace {
   };
 
   // In a load, rounds get up to `rest` times as long as full refreshes.
-  // An earlier attempt may have left a credit().
-  explicit Pace(int rest, std::optional<Duration> credit = {});
+  explicit Pace(int rest, PaceMemory memory = {})
+      : rest_(rest), facts_{.refresh = memory.refresh}, credit_(memory.credit) {}
 
   void observe(const Facts& facts);
 
-  // How much longer the cluster has lately kept up than it has been behind.
-  Duration credit() const { return credit_; }
+  PaceMemory memory() const { return {credit_, facts_.refresh}; }
 
   // Whether batches come faster than versions take them.
   bool is_backlogged() const { return backlog_.has_value(); }
@@ -70,7 +69,7 @@ class Pace {
    public:
     // A round, or with no entries a wait.
     void note(uint64_t entries, Duration took, uint64_t full_admission);
-    bool has_eased(Duration span, double most_entries);  // It answers once in each such span.
+    int eased_spans(Duration span, uint64_t tensor);  // In a row, up to now.
 
    private:
     uint64_t largest_ = 0;                // Of the rounds.
@@ -78,6 +77,7 @@ class Pace {
     uint64_t entries_ = 0;                // These three are of the present span.
     Duration passed_{};
     Duration needed_{};
+    int eased_spans_ = 0;
   };
 
   struct Backlog {
@@ -96,6 +96,7 @@ class Pace {
     std::optional<Time> began;  // With its first batch.
     std::optional<Time> first_held;
     uint64_t first_held_entries = 0;  // Those of the tensor, and those that were pending.
+    Time last_held;                   // When its last hold began.
     Duration held{};
     std::optional<uint64_t> pending_before_hold;  // Set while it is held.
     int setbacks = 0;  // Its holds that have ended with more pending than they began with.
@@ -118,8 +119,8 @@ class Pace {
   const int rest_;
   Facts facts_;
   std::optional<Backlog> backlog_;
-  Duration credit_;      // How much longer the cluster has lately kept up than it has been behind.
-  Duration unjudged_{};  // Of the next version's time.
+  Duration credit_;         // See PaceMemory.
+  Duration unjudged_{};     // Of the next version's time.
   bool has_eased_ = false;  // The last load seemed to, and no long calm has proved that right.
   uint64_t published_ = 0;  // In entries.
   Turn turn_;

@@ -188,13 +188,22 @@ TEST_F(PaceTest, TheFeedGoesOnBesideOneRefreshAndThenAVersionMustCome) {
   EXPECT_EQ(facts_.pending, 10 + kFull) << "large batches wait longer";
   pass(2s);
   while (pace_.most_pending() >= facts_.pending + kFull) round(kFull);
-  EXPECT_NEAR(facts_.pending, facts_.nonzeros / 2, kFull);
+  EXPECT_NEAR(facts_.pending, 0.5 * facts_.nonzeros, kFull);
   for (const uint64_t allowed : {facts_.gate_entries / 2, uint64_t{0}}) {
     ++facts_.refreshes;
     hold(true, true);
     EXPECT_EQ(pace_.most_pending(), facts_.pending + allowed);
     round(allowed);
   }
+}
+
+TEST_F(PaceTest, BatchesWaitOutACheckUnlessItIsLong) {
+  round(10);
+  hold(true, false);
+  pass(2s);
+  EXPECT_FALSE(pace_.most_pending());
+  pass(1s);
+  EXPECT_EQ(pace_.most_pending(), 10 + facts_.gate_entries / 2);
 }
 
 TEST_F(PaceTest, AdmissionsBesideARefreshDoNotOutrunTheRounds) {

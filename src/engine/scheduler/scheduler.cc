@@ -43,11 +43,12 @@ std::optional<Step> Scheduler::decide(const Share& share, bool unpublished) {
   // The leader would refuse a version that leaves out a stripe.
   step.publishes = step.through == state.catalog.last() &&
                    (state.backlog.pending_entries > 0 || !expects_a_round());
-  step.credit = pace_.credit();
+  step.pace = pace_.memory();
   for (const JobKind* kind : kinds_) step.commands.push_back(kind->encoded_command());
   const bool has_work = (step.publishes && plan.rules.may_publish()) ||
                         step.through > share.through ||
                         !std::ranges::all_of(step.commands, &Bytes::empty);
+  if (has_work) last_step_at_ = plan.now();
   return has_work ? std::optional(std::move(step)) : std::nullopt;
 }
 
@@ -96,6 +97,12 @@ void Scheduler::plan_step(Plan& plan, Step& step) {
   }
   invite(step, invitation);
   tell_of_hold(step, plan.missed_by_new_model ? std::nullopt : pace_.most_pending());
+}
+
+// All schedules count from the last round or job, so the longer ago that was, the less a delay
+// means.
+Duration Scheduler::longest_sleep() const {
+  return std::clamp<Duration>((attempt_.env().now() - last_step_at_) / 20, 100ms, 1s);
 }
 
 // A version that adds no batch costs nearly as much as one that does.

@@ -8,13 +8,16 @@ namespace tidecp::engine {
 // and tells the leader what to admit. One for each attempt. Use it under the node's lock.
 class Scheduler {
  public:
-  // Borrows the first two. `credit` is that of the last step which this node has heard.
-  Scheduler(const Attempt& attempt, std::span<JobKind* const> kinds, std::optional<Duration> credit)
-      : attempt_(attempt), kinds_(kinds), pace_(attempt.site.options.refresh_rest, credit) {}
+  // Borrows the first two. `pace` is that of the last step which this node has heard.
+  Scheduler(const Attempt& attempt, std::span<JobKind* const> kinds, PaceMemory pace)
+      : attempt_(attempt), kinds_(kinds), pace_(attempt.site.options.refresh_rest, pace) {}
 
   // Nothing if there is nothing to do yet. A step that it returns must be taken. It may wait for
   // the writers of a round's stripes.
   std::optional<Step> decide(const Share& share, bool unpublished);
+
+  // After this long with no news, it must be asked again.
+  Duration longest_sleep() const;
 
   void note_tallies(std::vector<Tally> tallies);  // After a step that has changed the shares.
   std::span<const Tally> tallies() const { return tallies_; }
@@ -31,6 +34,7 @@ class Scheduler {
   Pace pace_;
   std::vector<Tally> tallies_;
   Time last_round_at_ = attempt_.env().now();
+  Time last_step_at_ = last_round_at_;
   Duration between_rounds_{};  // The last two.
   bool has_invited_ = false;
   std::optional<Time> told_of_hold_at_;  // Unset once the leader is told of its end.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/ledger/version.h"
+#include "engine/attempt/pace_memory.h"
 
 namespace tidecp::engine {
 
@@ -18,7 +19,7 @@ struct Step {
   RoundKind round = RoundKind::kUsual;
   std::vector<Bytes> commands;  // One for each kind of job, and empty if it has nothing to do.
   bool publishes = false;  // Stage the shares afterwards, if they are new and the gate is open.
-  Duration credit{};       // Of the Pace, for whichever worker is the root of the next attempt.
+  PaceMemory pace;
 };
 
 }  // namespace tidecp::engine
