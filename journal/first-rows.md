@@ -31,6 +31,12 @@ Our first cut had one line of places, with a row's hash inside its source's slic
 
 A third of the third query was the merge of threads' tables. Fetching ahead there cut that function's samples from 6,285 to 2,731. The machine was too busy to show the gain in the whole.
 
+## A second check
+
+A model that had not written this compared 144 answers with pandas, row by row, and all were right. Each had more rows than a node of 400 MB keeps.
+The data were about 418,000 cells of two sites and none. One source had a third of them, nearly all counts were tied, and a twentieth of the rows were unsure.
+It took nine groupings and filters in all four orders, with limits from 1 to 10,000. It ran on one node and on three, with and without a history that had late rows, and no node failed meanwhile.
+
 ## What stands in the way
 
 A row takes about 100 bytes in two hash tables, and so 400 ns of cache misses. At that rate the limit of 25 s holds about 30M cells for each thread. Without a source, the time grows with cells times rows. The sketch would mend both for skewed data.

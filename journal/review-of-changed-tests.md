@@ -249,6 +249,41 @@ A model that had written none of e3567a82 compared its tests with those that the
 A model that had written none of 59e84416, 72fd332e, 402c8686 and 5393de69 compared their tests with those that they replaced.
 | Changed test | As strict? | Now |
 
+## Checks on cores, pulses and the pace
+
+A model that had written none of these changes read every hunk that removes a line from a test, from 55b51144 to 7afb93e1. It ran none of them, and undid no fix. It wrote the changes to `test_bound_tokens.py` in 63ccd956, which only add cases.
+
+### Looser
+
+| Test | Change | What it no longer shows |
+|---|---|---|
+| `CheckTest.LeavesItClosedOnceTheRefreshIsFarOverdue` (4a8c61c4) | Its noise grew from 5,000 to 50,000 entries. | Where the gate closes. It may now stay open for ten times the change. |
+| `Looks.KeepTheGateOpenBesideASweep…` | It runs again. The gate must be shut by a growth of 0.6, where it was 0.4, and a refresh be due only from 0.2. | That a sweep is forced as early. It demands an open gate for longer. The two rows are one change of policy, which lets the model go further on checks alone. |
+| `Restarts.APausedProcessIsWaitedFor…` (42048884) | The pause of 1.6 s is now a held lock, and a real pause lasts 1 s. | That a pause of 1.6 s costs no new attempt. The guarantees changed with it. `Silent` is new, and demands the faster notice. |
+| `Stalls.ALargeBatchIsRefusedForCertain…` | Its rounds take 1,500 entries. | A refusal with the default rounds, where the batch is now taken and another test demands that. The bug's remainder is a new disabled test. |
+| `Improve.SearchesACoreThatFitsTheMemory` (c131d849) | Its largest case fell from 150,000 to 80,000. | That a core uses ample memory. The commit gives no reason, and no case checks that such a core keeps within it. |
+| `ProbeTest.ReadsAllCellsIfRecentOnesAreMissing` | It wants one look, and not an exact summary. | That the result is exact, since a look reads a core. |
+| `Miniature.ALonePatternAmongLightLabelsCountsOnce` | It has one cell, with weights that are given. | That a real draw's weights have that effect. |
+| `OpenBins.AProbeReadsOnlyTheNewChanges` | It became `AProbeClearsNoise…`. | Any bound on what a probe reads. A probe now reads all open bins by design. |
+| `Miniature.KeepsALabelThatBecameHeavyLittleByLittle` | Deleted. | That sums which are kept between checks see slow growth. Cores keep such sums too. `AScanThatCreepsIn…` covers only the outcome. |
+| `LateRows.ALostPackIsShown…` (8d742ef5) | It waits for unreadable bytes, and then 10 s. | The refusal, which is gone by design. The nodes' states get 10 s more. A new test demands that batches go on. |
+| `CalmRounds` (1aac8f00) | All have signed factors, where they had nonnegative ones. | Nonnegative rounds through a crash or a lost sum, and their hops on the routes of a thousand. One new case counts their hops on 27 nodes. |
+| `finding_rules.py`, `with_attacks` | The reference follows the new rule. | Nothing by itself, but it changed with the code that it judges. Its limit of 8,192 addresses for beacons is gone, which is stricter. |
+
+### As strict, or stricter
+
+- `backlog_test.cc` and `stream_pace_test.cc` went with their classes. `pace_test.cc` has the cases of a load's start and end, and `ACalmStreamAfterALoad…` from `Precedence`. A stream's remembered pace is gone. No unit test there has the backlog after a recovery, which the simulation's `Feed` has.
+- `Precedence` lost its assertions on `may_run_ahead`, and `Miniature.IsNotMadeIfMostLabelsAreHeavy` its subject.
+- `Core.IsSmallAndKeepsEachPatternsEnergy` allows 3% where it allowed 8%. Two tests of `Look` count one more look, exactly, and one now counts the sweeps too. `owed_for_the_rest` goes through `check_model`, with the same demands.
+- The three expected failures of `test_unsure_bounds.py` are ordinary tests, which also demand no unsure rows. The routers' has five times the calls, at ten a second where it had one. The scan's compares the count, and no longer each port.
+- Five disabled tests run again, four of them with their old bodies.
+- The simulation's `admitted_put` accepts the one unanswered content among rivals. The version's cells must still match that content exactly.
+- `Queries.AreExactUnderRandomFaults` judges only the first page, exactly, where a third of its seeds cut a result short. It needs as many answers, and may take up to twice the seeds, which eases its other two marks in that case.
+- `test_too_many_rows_are_refused` now wants exact first rows for a `limit`, and still 413 without.
+- `SitesTest` pins another hash, of an unreleased layout, and gained five networks. `test_bench.py` expects the new default of eight hours.
+- `test_a_gap_inside_one_batch…` is no longer expected to fail, and gained a case. `test_a_consumer_may_be_killed…` mends a race in its mock broker, with the same checks.
+- The rest are new names or signatures, other ports, and further cases.
+
 ## Not yet reviewed
 `queries_answer_or_fail_cleanly` now allows the documented 404 for a query that began before any client had seen a version. A slow first version had failed `test_the_network_fails` by it. `Cluster.promote` waits for the node to show its trial. `Senders.are_refused_by` also takes a new follower's own report as proof that it has tried, since such a follower no longer sends a trial anything that it could refuse.
 

@@ -8,7 +8,7 @@ Found by a model testing admission. One node with one thread kept up with 100,00
   - A leeway as large as the tensor, up to one full admission, still gave 120.
   - Never turning an offer away gave none. But large batches then wait out the refresh, which is the older bug.
 - **Not run.** A long refresh in every five minutes may fire `TidecpRefusing`.
-- **Test.** `Stalls.DISABLED_ALargeBatchIsTakenWhileTheQueueHasRoom`.
+- **Test.** `Stalls.DISABLED_ALargeBatchIsTakenBesideASecondRefresh`.
 
 ## A trace of the benchmark
 

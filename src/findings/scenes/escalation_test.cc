@@ -255,7 +255,6 @@ TEST(Escalation, AMovingBeaconStaysWhenItsSourceScansThousandsOfPorts) {
   }
 }
 
-// A known issue: see journal/only-the-score.md.
 TEST(Escalation, AMovingBeaconOfALargeSourceIsListed) {
   Traffic traffic;
   for (uint32_t hour = 0; hour < 24; ++hour)
