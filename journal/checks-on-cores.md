@@ -38,8 +38,8 @@ But the draw knows each kept label's exact slice, and a service's servers are ke
 
 | Looks at the standard stream, 8M to 25M cells | Error of the components' energies, root mean square | Best find over the weakest component |
 |---|---|---|
-| As drawn | 7.8 to 12% | 1.01 to 1.37 |
-| Raked | 2.0 to 3.1% | 0.78 to 0.91, until a new service came |
+| As drawn | 7.8 to 12% | 1.01 to 1.13, until a new service came |
+| Raked | 2.0 to 3.1% | 0.78 to 0.91 |
 
 The pool is deleted, and a second core is drawn only if the lift has disagreed with the first.
 
@@ -105,7 +105,7 @@ The worst error of a reported fit was 0.0004. Few versions of `large_fit.py` res
 
 ## What stands in the way
 
-1. **A calm refresh at 120M cells takes 13 s, and gains 0.04 of the allowance.** Its search on the core is about 3 s, and the rest is passes over all cells. Sweeps could be half as frequent by that evidence, but an 8-hour window makes one at every expiry, and the rows' accuracy without them was not measured.
+1. **A calm refresh at 120M cells takes 13 s, and gains 0.04 of the allowance.** Most of it is passes over all cells, since the same refresh takes 4 s at 30M. Sweeps could be half as frequent by that evidence, but an 8-hour window makes one at every expiry, and the rows' accuracy without them was not measured.
 2. **An inventory is over half of a look.** On the standard stream the best rival is as strong as the weakest component, so its part in the open bins alone outdates the last inventory.
 3. **A model that leaves out a decisive pattern gets no look,** since nothing tells that pattern from a new one. Raw counts and low ranks took a full refresh for 65 of 80, 77 of 80 and 99 of 110 batches of 1 to 2%. A list of the known patterns' heavy labels might tell them apart.
 4. **A find still costs three sweeps and a second search.** The look's contests are not passed on to the refresh.
