@@ -86,11 +86,13 @@ All seeds were new.
 
 | Trial | Versions | Reference | Worst |
 |---|---|---|---|
-| `bench/large_fit.py`, signed, six seeds | 74 | NumPy | 0.9999 |
+| `bench/large_fit.py`, signed, ten seeds. An eleventh was stopped for want of time | 123 | NumPy | 0.9981 |
 | The same, nonnegative | 75 | NumPy | 0.9993 |
 | Six replays of 0.4M to 1.5M entries, in which a refresh lags by 30 batches. They have ranks 4 to 32, both kinds of factors, and raw counts twice | 36 | `verify`, with one random start and 40 sweeps | 0.992 |
+| `bench/pinned_fit.py`, standard and communities, 2M to 3.5M cells, with the new pace | 10 | `verify`, with 30 sweeps, and random starts for two | 0.990 |
 
-The worst error of a reported fit was 0.0004. Few versions of `large_fit.py` rest on a check, so only the replays test the new ones. Their refits are short, and share the product's search.
+The worst error of a reported fit was 0.0020. Few versions of `large_fit.py` rest on a check, so only the last two rows test the new ones. Their refits are short, and share the product's search.
+In the worst version, sweeps alone gained 0.7% of the fit. Looks now vouch for a model until the tensor has doubled, so that loss is larger than it was, and it is booked by a rule and not measured.
 
 **Fewer random starts above rank 32** were judged on a group of three or four crossing patterns for every eight components. Eight scenes at rank 64 and three at 128 had the same fit to four digits with 8 starts as with 32, in about half of the time. All had 1.015 of the planted fit.
 **Doubting a core's gains below a fit of 0.25** was not switched off. Three of those replays have such fits, with 0.996 at worst, and so do the scenes of light patterns. It only delays the random starts until a lift has confirmed the gain.
