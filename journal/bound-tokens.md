@@ -38,6 +38,8 @@ A customer who could write any producer could take another's batch ids, or move 
 
 The sites of each sensor are recorded for every token, so that a collector can go on with a bound token later.
 
+That missed what 0.7.0 had stored, whose sites nobody knows. A second reader found that such a log counted twice under `log.SITE`, and that the first site to send again got all sites' old cursors. A sensor with older batches is now no token's own, and `SENSOR.SITE` cannot be begun beside it. The operator then has to choose a name, and is told to send no old rows.
+
 ## Sensors
 
 The same book counts each sensor's entries as its batches are admitted. Asking all nodes for the times in their metrics would have lost them at a restart, just when a silent sensor matters. Records read no clock, so the leader dates the batches with one small record at most every 5 s, whatever the number of sensors and nodes.
@@ -59,7 +61,7 @@ A model that had written none of this used it on three nodes with TLS.
 
 Two stay open, with tests in `test_sites_apart.py`:
 
-- `sensors_of_0.7.0_have_no_sites`. Calling every old sensor shared would keep its cursors from all, but then no old collector could change to a bound token. The operator should be able to say whose an old sensor is, and `ingest` should stop until then.
+- No collector from before 0.8.0 can keep its cursors with a bound token. The operator should be able to say whose an old sensor is.
 - `known_good_hides_a_scan_of_another_site`. An entry would have to keep its token's sites, and surveys pass over it where the other end is another site's. Surveys do not know the table of networks.
 
 Of 52 ways in which people and spreadsheets save the table, none was misread. Eight were refused with their line, among them a title above the header. `South` and `south` are two sites, with no warning.

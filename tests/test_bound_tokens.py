@@ -4,6 +4,7 @@ import itertools
 import json
 import re
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import closing
@@ -235,7 +236,10 @@ def test_a_query_for_another_site_is_refused_and_stops_no_node(provider: Provide
 
 def test_a_tensor_of_no_flows_has_no_cells_for_a_bound_token(start_cluster: StartCluster, tmp_path: Path) -> None:
     secured = Secured(start_cluster, tmp_path, "--modes", 3)
-    latest(secured.cluster, ask(secured.cluster, "PUT", "/v1/batches/p/0", "mode1,mode2,mode3,value\n1,2,3,1\n").json()["version"])
+    latest(
+        secured.cluster,
+        ask(secured.cluster, "PUT", "/v1/batches/p/0", "mode1,mode2,mode3,value\n1,2,3,1\n").json()["version"],
+    )
     token = tidecp("tokens", "add", "ann", "--role", "read", "--site", "north", *secured.as_admin).strip()
     secured.await_everywhere(token, 200)
     for path in ("/v1/query", "/v1/decompose"):
@@ -465,3 +469,60 @@ def test_no_token_has_limits_until_every_node_knows_of_them(tmp_path: Path) -> N
                 )
         eventually("protocol 8", lambda: int(cluster.describe()["protocol"]) >= 8)
         assert [ask(cluster, method, f"/v1/{path}", body).status for method, path, body in requests] == [200] * 3
+
+
+def client_for(cluster: Cluster, keys: Path, site: str, role: str) -> Client:
+    admin = Client(cluster.urls, token=(keys / "admin.token").read_text(), ca_file=keys / "ca.pem")
+    (keys / f"{site}.token").write_text(token := admin.add_token(site, role, sites=[site]))
+    return Client(cluster.urls, token=token, ca_file=keys / "ca.pem")
+
+
+@pytest.fixture
+def upgraded(tmp_path: Path) -> Iterator[Cluster]:
+    """The release before has stored north.csv and south.csv, both under the usual sensor."""
+    keys = make_keys(tmp_path / "keys")
+    flags = ("--credentials", keys, "--rank", 2, "--threads", 1)
+    with closing(Cluster(PREVIOUS, tmp_path / "cluster", 1, flags, transport_for(keys, "admin"))) as cluster:
+        cluster.up()
+        for site, source in (("north", "10.1.0.1"), ("south", "10.77.0.1")):
+            (log := tmp_path / f"{site}.csv").write_text(f"{HEADER}\n{port_scan(source, '10.0.0.2', 10)}")
+            command = ("ingest", *access(cluster, keys, "ingest"), "--site", site, log)
+            subprocess.run([PREVIOUS, *map(str, command)], check=True)
+        kill(cluster.nodes, signal.SIGTERM)
+        cluster.nodes[0].argv[0] = str(TIDECP)
+        cluster.nodes[0].start()
+        cluster.await_repair()
+        eventually("protocol 8", lambda: int(cluster.describe()["protocol"]) >= 8)
+        yield cluster
+
+
+def access(cluster: Cluster, keys: Path, token: str) -> tuple[object, ...]:
+    return "--url", cluster.urls[0], "--ca-file", keys / "ca.pem", "--token-file", keys / f"{token}.token"
+
+
+@pytest.mark.previous
+def test_a_site_gets_no_cursor_that_another_had_before_the_upgrade(upgraded: Cluster, tmp_path: Path) -> None:
+    keys = tmp_path / "keys"
+    (log := tmp_path / "next.csv").write_text(f"{HEADER}\n{port_scan('10.1.0.3', '10.0.0.2', 10)}")
+    tidecp("ingest", *access(upgraded, keys, "ingest"), "--site", "north", log)
+    seen = client_for(upgraded, keys, "north", "ingest").get("/v1/cursors")["cursors"]
+    assert len(seen) < len(ask(upgraded, "GET", "/v1/cursors").json()["cursors"])
+
+
+@pytest.mark.previous
+def test_a_log_from_before_the_upgrade_counts_once_with_a_bound_token(upgraded: Cluster, tmp_path: Path) -> None:
+    client_for(upgraded, tmp_path / "keys", "north", "ingest")
+    done = run("ingest", *access(upgraded, tmp_path / "keys", "north"), "--site", "north", tmp_path / "north.csv")
+    assert (done.returncode, "--sensor" in done.stderr) == (1, True)
+    latest(upgraded, put(upgraded, "p/0", port_scan("10.9.0.1", "10.9.0.2", 1)).json()["version"])
+    assert ask(upgraded, "POST", "/v1/query", '{"site": "north", "group_by": []}').json()["rows"][0]["count"] == 10
+
+
+def test_a_collector_goes_on_with_a_bound_token(secured: Secured, tmp_path: Path) -> None:
+    (log := tmp_path / "flows.csv").write_text(f"{HEADER}\n{port_scan('10.1.0.1', '10.0.0.2', 10)}")
+    tidecp("ingest", *access(secured.cluster, secured.keys, "ingest"), "--site", "north", log)
+    north = client_for(secured.cluster, secured.keys, "north", "ingest")
+    north.sensors()
+    log.write_text(log.read_text() + port_scan("10.1.0.3", "10.0.0.2", 5))
+    tidecp("ingest", *access(secured.cluster, secured.keys, "north"), "--site", "north", log)
+    assert [(it["name"], it["entries"]) for it in north.sensors()] == [("log", 15)]

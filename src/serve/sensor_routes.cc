@@ -14,7 +14,8 @@ void get_sensors(const Services& services, Call& call) {
     if (it.entries == 0) continue;
     json::array sites;
     for (const std::string& site : it.sites) {
-      if (!site.empty() && (!caller.is_bound() || std::ranges::binary_search(caller.sites, site)))
+      if (!site.empty() && site != "?" &&
+          (!caller.is_bound() || std::ranges::binary_search(caller.sites, site)))
         sites.emplace_back(site);
     }
     const bool is_shared = caller.is_bound() && !it.is_within(caller.sites);

@@ -54,10 +54,11 @@ void claim_batch(const Services& services, const Caller& caller, const std::stri
   const ledger::ClaimSensor claim{std::string(ledger::sensor_of(producer)), std::move(sites),
                                   caller.sites};
   if (services.sites.claim(claim)) return;
-  throw Rejection(403, fmt::format("the sensor '{}' has sent rows that are not of this token's "
-                                   "sites, or those have their limit of {} sensors each: take "
-                                   "another name, as with --sensor, and send no old rows again",
-                                   claim.sensor, ledger::SensorBook::kMostOfSite));
+  throw Rejection(
+      403, fmt::format("the sensor '{}' has, or may have, sent rows that are not of this token's "
+                       "sites, or those have their limit of {} sensors each: take "
+                       "another name, as with --sensor, and send no old rows again",
+                       claim.sensor, ledger::SensorBook::kMostOfSite));
 }
 
 }  // namespace tidecp::serve

@@ -3,10 +3,29 @@
 namespace tidecp::ledger {
 namespace {
 
+// Among a sensor's sites, it stands for those that it sent for before this book began.
+constexpr const char* kUnknownSites = "?";
+
 bool has_batches(const State& state, const std::string& sensor) {
   return std::ranges::any_of(std::array{sensor, sensor + ':', sensor + '~'}, [&](const auto& name) {
     const std::vector<std::string> first = Producers(state).names(name, "", 1);
     return !first.empty() && sensor_of(first.front()) == sensor;
+  });
+}
+
+bool has_unknown_sites(const State& state, const std::string& sensor) {
+  const auto found = state.sensors.sensors.find(sensor);
+  const bool is_new = found == state.sensors.sensors.end();
+  return is_new ? has_batches(state, sensor) : found->second.sites.contains(kUnknownSites);
+}
+
+// `ingest` takes SENSOR.SITE for a bound token, and would send again what is stored under SENSOR.
+bool may_repeat_old_rows(const State& state, const ClaimSensor& claim) {
+  const size_t end = std::min(claim.sensor.find('/'), claim.sensor.size());  // A topic may follow.
+  return std::ranges::any_of(claim.bound, [&](const std::string& site) {
+    std::string usual = claim.sensor;
+    return usual.substr(0, end).ends_with('.' + site) &&
+           has_unknown_sites(state, usual.erase(end - site.size() - 1, site.size() + 1));
   });
 }
 
@@ -20,29 +39,33 @@ bool SensorBook::would_take(const State& state, const ClaimSensor& claim) const 
     return it.sites.size() <= kMostSitesOfSensor && std::ranges::any_of(claim.sites, is_new) &&
            (claim.bound.empty() || it.is_within(claim.bound));
   }
-  if (std::ranges::all_of(claim.sites, &std::string::empty)) return false;
+  const bool has_no_site = std::ranges::all_of(claim.sites, &std::string::empty);
+  if (has_no_site && !has_unknown_sites(state, claim.sensor)) return false;
   if (claim.bound.empty()) return claimed < kMostClaimed / 2;
   const auto is_own = [&](const auto& it) { return it.second.is_within(claim.bound); };
   return claimed < kMostClaimed && !has_batches(state, claim.sensor) &&
+         !may_repeat_old_rows(state, claim) &&
          std::ranges::count_if(sensors, is_own) < kMostOfSite * claim.bound.size();
 }
 
 void SensorBook::apply(const Entry& entry, const ClaimSensor& claim) {
   if (!would_take(entry.state, claim)) return;
+  const bool is_older = has_unknown_sites(entry.state, claim.sensor);
   Sensor& sensor = sensors[claim.sensor];
   std::set<std::string>& sites = sensor.sites;
   claimed += sites.empty() ? 1 : 0;
   if (sites.empty() && sensor.entries > 0) sites.insert("");  // Rows of no site make no claim.
+  if (is_older) sites.insert(kUnknownSites);
   for (const std::string& site : claim.sites) {
     if (!sites.contains(site)) sites.insert(sites.size() < kMostSitesOfSensor ? site : "");
   }
 }
 
+// An empty batch is noted too, or its sensor would pass for one from before this book.
 void SensorBook::note_batch(std::string_view producer, uint64_t entries) {
-  if (entries == 0) return;
   const std::string name(sensor_of(producer));
   sensors[name].entries += entries;
-  unstamped.insert(name);
+  if (entries > 0) unstamped.insert(name);
   if (sensors.size() > claimed + kMostUnclaimed) forget_silent();
 }
 
