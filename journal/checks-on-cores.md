@@ -105,6 +105,24 @@ In the worst version, sweeps alone gained 0.7% of the fit. Looks now vouch for a
 
 **Random starts are not far behind.** We hoped to stop after eight if none came near the model. On a spoofed flood each came within 0.03 to 1.3 allowances, and none gained anything. So their distance says nothing.
 
+## Passes over all cells
+
+On 48 machines a refresh in a load took 2.5 to 5 us a cell, and the kernels had a ninth of that. These counts are from reading the code, and were not measured.
+
+| Step of a full refresh | Passes |
+|---|---|
+| Naming the labels | 1 |
+| Time, after a load | 1 |
+| A sweep | 3, and one more to find the destinations that are reached |
+| Each core, of up to four | 2 |
+| Each lift | Two sweeps |
+| `settle`, if components cancel by a tenth or the counts are raw, and the last sweep gained 0.01 of the allowance | Up to 8 sweeps, and then runs of 16 to 128 while each gains 0.15 |
+| Follow-ups, and the faint rows after `settle` | Up to three sweeps, and one |
+| The hosts' solve | From 0 to about 10 |
+
+So a calm refresh makes about 8, one with a lift about 17, and one that settles 40 or more. On a team, each pass is also repeated for each slab of the destinations' rows (`Layout::local_mttkrp`), and a slab has only 64 MB or half a byte a cell.
+The standard stream does reach `settle`: in one run at 30M cells it and the faint rows took 3 s of a calm refresh's 7. Those two multipliers are the first to measure.
+
 ## What stands in the way
 
 1. **A calm refresh at 120M cells takes 13 s, and gains 0.04 of the allowance.** Most of it is passes over all cells, since the same refresh takes 4 s at 30M. Sweeps could be half as frequent by that evidence, but an 8-hour window makes one at every expiry, and the rows' accuracy without them was not measured.

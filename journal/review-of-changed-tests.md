@@ -287,3 +287,12 @@ A model that had written none of these changes read every hunk that removes a li
 ## Not yet reviewed
 `queries_answer_or_fail_cleanly` now allows the documented 404 for a query that began before any client had seen a version. A slow first version had failed `test_the_network_fails` by it. `Cluster.promote` waits for the node to show its trial. `Senders.are_refused_by` also takes a new follower's own report as proof that it has tried, since such a follower no longer sends a trial anything that it could refuse.
 
+
+## The tests of checks on cores
+
+| Test | Answer |
+|---|---|
+| `Improve.SearchesACoreThatFitsTheMemory` | It has its size of 150,000 again, with a policy whose limit on labels does not come first |
+| `KeepsALabelThatBecameHeavyLittleByLittle` | It is back, for the slices that probes keep up |
+| `CheckTest.LeavesItClosedOnceTheRefreshIsFarOverdue`, `Looks.KeepTheGateOpenBesideASweepUntilItIsFarOverdue` | **The product is looser, by design.** Age alone closes the gate once half of the energy is unswept, where it did at 4 to 12%. Until then the rows' loss is booked as debt. The second test was disabled before, and now wants the gate open until 0.4 and not 0.25. [The 2% with that](checks-on-cores.md#the-2) was 0.990 at worst, in few versions |
+| `ALonePatternAmongLightLabelsCountsOnce` | A core leaves out a lone cell that is light in two modes, so the old scene has none to start from. The test gives the weights itself, and wants the same energy |

@@ -59,9 +59,11 @@ TEST(Improve, FitsFloodsWithNextToNoMemory) {
 }
 
 TEST(Improve, SearchesACoreThatFitsTheMemory) {
-  const CorePolicy& policy = kSearchPolicy.core;
-  for (const double work : {1.0, 50'000.0, 80'000.0}) {
-    Alone it(floods(4), tensor::Values::kLog1p, {.rank = 4, .search_bytes = work * policy.bytes});
+  const SearchPolicy search{.core = {.labels_of_a_search = 30'000}};  // So only memory limits it.
+  const CorePolicy& policy = search.core;
+  for (const double work : {1.0, 50'000.0, 150'000.0}) {
+    Alone it(floods(4), tensor::Values::kLog1p,
+             {.rank = 4, .search_bytes = work * policy.bytes, .search = &search});
     const auto cores = logged("a core of ", [&] { improve(it.als, it.model, {.growth = 1}, 1); });
     ASSERT_FALSE(cores.empty()) << work;
     for (const std::string& core : cores) {

@@ -71,6 +71,26 @@ TEST(Core, ALonePatternAmongLightLabelsCountsOnce) {
   EXPECT_NEAR(scouts.finds[0].energy, 1, 0.01);
 }
 
+TEST(Core, KeepsALabelThatBecameHeavyLittleByLittle) {
+  Replay replay = large_tensor(1);
+  SoloTeam team;
+  const Replay::Member& member = replay.members()[0];
+  const auto weight_by = [&](const Slices& slices) {
+    const CoreTensor core(team, 4, member.store.cells(), core_size({.rank = 2}, 1, 500), 1,
+                          &slices);
+    return core.labels().weight(0, key(3'000'000));
+  };
+  const Slices outdated(member.store.cells(), key(kHours - 1));
+  Slices slices = outdated;
+  for (uint64_t port = 0; port < 16; ++port) {
+    replay.round(scan(3'000'000, port, 250));
+    slices = slices.after(member.recent.back(), member.store.cells());
+  }
+  EXPECT_NEAR(weight_by(slices), 1, 0.01);
+  // It lacks the earlier changes, so the bin is read again.
+  EXPECT_NEAR(weight_by(outdated.after(member.recent.back(), member.store.cells())), 1, 0.01);
+}
+
 // Pairs of hosts with a few huge counts, beside a weak service that holds the other components.
 TEST(LargeTensor, PatternsOfFewLargeCellsGetComponents) {
   constexpr uint64_t kPairs = 4;
