@@ -267,7 +267,7 @@ A model that had written none of these changes read every hunk that removes a li
 | `OpenBins.AProbeReadsOnlyTheNewChanges` | It became `AProbeClearsNoise…`. | Any bound on what a probe reads. A probe now reads all open bins by design. |
 | `Miniature.KeepsALabelThatBecameHeavyLittleByLittle` | Deleted. | That sums which are kept between checks see slow growth. Cores keep such sums too. `AScanThatCreepsIn…` covers only the outcome. |
 | `LateRows.ALostPackIsShown…` (8d742ef5) | It waits for unreadable bytes, and then 10 s. | The refusal, which is gone by design. The nodes' states get 10 s more. A new test demands that batches go on. |
-| `CalmRounds` (1aac8f00) | All have signed factors, where they had nonnegative ones. | Nonnegative rounds through a crash or a lost sum, and their hops on the routes of a thousand. One new case counts their hops on 27 nodes. |
+| `CalmRounds` (1aac8f00) | All have signed factors, where they had nonnegative ones. | Nonnegative rounds through a crash or a lost sum, and their hops on the routes of a thousand. All cases have since been given both kinds. |
 | `finding_rules.py`, `with_attacks` | The reference follows the new rule. | Nothing by itself, but it changed with the code that it judges. Its limit of 8,192 addresses for beacons is gone, which is stricter. |
 
 ### As strict, or stricter

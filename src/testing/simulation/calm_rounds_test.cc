@@ -13,13 +13,13 @@ namespace {
 
 constexpr Duration kHop = 20ms;
 
-class CalmRounds : public Scenario {
+class CalmRounds : public Scenario, public testing::WithParamInterface<factors::Kind> {
  protected:
   // Afterwards the cluster holds a steady stream up to the middle of an hour.
-  void load(NodeId nodes, net::Topology topology, factors::Kind kind = factors::Kind::kSigned) {
+  void load(NodeId nodes, net::Topology topology) {
     Plan plan = calm_plan(nodes);
     plan.options.topology = topology;
-    plan.options.settings.factors = kind;
+    plan.options.settings.factors = GetParam();
     plan.network = {.latency = 1us, .bytes_per_second = 1e12};
     plan.drive.latency = plan.drive.sync_latency = 1us;
     plan.compute = 0us;
@@ -106,18 +106,13 @@ class CalmRounds : public Scenario {
 };
 
 // A larger batch adds two hops for its forecast, and an exchange if tiles are cut for it.
-TEST_F(CalmRounds, TakeFewHopsOn27Nodes) {
+TEST_P(CalmRounds, TakeFewHopsOn27Nodes) {
   load(27, {});
   EXPECT_LE(median_hops(), 14);
 }
 
-TEST_F(CalmRounds, TakeAsFewWithNonnegativeFactors) {
-  load(27, {}, factors::Kind::kNonnegative);
-  EXPECT_LE(median_hops(), 14);
-}
-
 // On a grid, a node's messages grow with the root of the number of nodes.
-TEST_F(CalmRounds, TakeNoMoreHopsOnFourTimesTheNodes) {
+TEST_P(CalmRounds, TakeNoMoreHopsOnFourTimesTheNodes) {
   load(16, {});
   const int hops = median_hops();
   const int messages = median_messages();
@@ -127,12 +122,12 @@ TEST_F(CalmRounds, TakeNoMoreHopsOnFourTimesTheNodes) {
 }
 
 // As on 1,000 nodes, an exchange has four hops and the tree three levels.
-TEST_F(CalmRounds, TakeFewHopsOnTheRoutesOfAThousand) {
+TEST_P(CalmRounds, TakeFewHopsOnTheRoutesOfAThousand) {
   load(36, {.most_watched = 16, .most_connected = 16, .fan_out = 3, .least_writers = 2});
   EXPECT_LE(median_hops(), 25);
 }
 
-TEST_F(CalmRounds, OutliveACrashOfAllBeforeTheSumHasComeBack) {
+TEST_P(CalmRounds, OutliveACrashOfAllBeforeTheSumHasComeBack) {
   load(7, {.most_direct = 2, .fan_out = 2});
   ASSERT_TRUE(publish_early_rows());
   const Version version = state().latest_version();
@@ -143,7 +138,7 @@ TEST_F(CalmRounds, OutliveACrashOfAllBeforeTheSumHasComeBack) {
 }
 
 // The root stops too, so the first survivors in the order of seats have only the old summary.
-TEST_F(CalmRounds, OutliveTheLossOfTheSumOnItsWayDown) {
+TEST_P(CalmRounds, OutliveTheLossOfTheSumOnItsWayDown) {
   load(7, {.most_direct = 2, .fan_out = 2});
   ASSERT_TRUE(publish_early_rows());
   cluster().stop(1);
@@ -151,6 +146,9 @@ TEST_F(CalmRounds, OutliveTheLossOfTheSumOnItsWayDown) {
   cluster().stop(0);
   expect_resumption_with_the_same_model();
 }
+
+INSTANTIATE_TEST_SUITE_P(Factors, CalmRounds,
+                         testing::Values(factors::Kind::kSigned, factors::Kind::kNonnegative));
 
 }  // namespace
 }  // namespace tidecp::simulation
