@@ -47,7 +47,21 @@ and a core is drawn anew for each check, so neither needed keeping.
 | The leader is stopped | 0.41 to 0.43 | 0.17 to 0.20 | 2.4 | 2.1 |
 | All restart | 0.96 to 1.00, which closed the gate | 0.09 to 0.18 | 3.7 | 2.7 |
 
-FLAT
+## Four times the hours
+
+The same command with four times the preload, one run each:
+
+| Seconds, at 16 hours and at 64 | First version | Worst freshness | Old hours restored |
+|---|---|---|---|
+| A follower is killed | 1.35 (with 26 MB of log, not 2), 1.11 | 1.3, 1.1 | 1.7, 2.8 |
+| The leader is stopped | 1.88, 2.42 | 2.1, 2.6 | 2.4, 4.9 |
+| All restart | 2.71, 3.45 | 2.7, 3.4 | 3.5, 5.9 |
+
+The restart's files took 0.48 and 0.51 s. What grew were the bins that are not sealed, from 0.72 to 1.37 s, and we did not trace why. The machine's load was 40 to 95.
+On 32 hours, deferring alone took a restart's rebuilding from 1.05 s to 0.53 and 0.54. These hours have few labels, so the full feed should gain far more.
+
+Nine processes with 17M nonzeros shared the same cores. A zone with the leader, or four nodes with the leader, were stopped seven times in all. The first version always came within 2 s.
+The worst freshness was 2.4 to 3.7 s five times, **but 10.4 and 12.1 s in the other two.** We have no logs of those. The benchmark gives a request 10 s, so one that waits at a node is the first suspect, and a full refresh behind a closed gate the second.
 
 ## What a restart spends on rows
 

@@ -35,6 +35,8 @@ Freeing is held where it is decided: at the record that replaces a piece. The sw
 
 ## The cost
 
+Since 0.8.0, [an unreadable hour stops no batches](history-index.md#an-unreadable-hour) on the original folders.
+
 - After a backfill, a new disk is `up` only once the late stripes are folded.
 - A cluster of two or more that has lost an hour of its history for good refuses batches, and does not repair its window, until the operator shortens the history or restores a backup. That includes one which lost the hour under 0.6.0.
 - No node gains or loses its vote while anything is unreadable. A machine can still be replaced.
