@@ -21,7 +21,7 @@ ROOT = Path(__file__).resolve().parents[1]
 sys.path[:0] = [str(ROOT / "tests"), str(ROOT / "python" / "src")]
 from findings_accuracy import KINDS, is_about  # noqa: E402
 
-from local_cluster import await_publication, local_cluster, tidecp  # noqa: E402
+from support.local_cluster import await_publication, local_cluster, tidecp  # noqa: E402
 from tidecp import Client  # noqa: E402
 
 Document = dict[str, Any]

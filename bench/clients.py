@@ -20,10 +20,10 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python" / "src"))
-from local_cluster import await_publication, local_cluster, tidecp
 from promises.transport import Transport
+from support.local_cluster import await_publication, local_cluster, tidecp
+from support.trial import TIDECP
 from tidecp import Client
-from trial import TIDECP
 
 BATCH_ROWS = 500_000
 

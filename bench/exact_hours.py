@@ -22,7 +22,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.transport import Transport
-from trial import TIDECP
+from support.trial import TIDECP
 
 UNSURE_PORTS = 65_536
 READERS = 20

@@ -3,9 +3,10 @@
     PYTHONPATH=tests python3 bench/failover.py --nodes 5 kill:1 freeze:1:leader kill:2
 
 A fault is `kill`, `freeze` or `cut`, the number of neighbouring nodes or `zone`, and perhaps `leader`, to include that
-node. `restart:all` kills every node and starts it again at once. A frozen process is silent, but its kernel still answers. A cut parts the nodes from the others, though not from
-clients, and needs root. The stream is `tidecp bench`, which sends to all nodes and audits the result. The nodes come
-back before the next fault. Unknown flags go to every node.
+node. `restart:all` kills every node and starts it again at once. A frozen process is silent, but its kernel still
+answers. A cut parts the nodes from the others, though not from clients, and needs root. The stream is `tidecp bench`,
+which sends to all nodes and audits the result. The nodes come back before the next fault. Unknown flags go to every
+node.
 """
 
 import argparse

@@ -21,8 +21,8 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
-from local_cluster import await_publication, local_cluster, tidecp
-from trial import TIDECP
+from support.local_cluster import await_publication, local_cluster, tidecp
+from support.trial import TIDECP
 
 KINDS = ("port_scan", "host_scan", "beacon")
 PROBE_PREFIX = "2001:db8:bad::"

@@ -7,9 +7,9 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
-from local_cluster import await_publication, local_cluster
 from promises.transport import Transport
-from trial import TIDECP, run, tidecp
+from support.local_cluster import await_publication, local_cluster
+from support.trial import TIDECP, run, tidecp
 
 BATCH = 10_000
 STREAMED = 20_000_000

@@ -16,7 +16,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from findings_accuracy import Document, call
 
-from local_cluster import await_publication, local_cluster, tidecp
+from support.local_cluster import await_publication, local_cluster, tidecp
 
 KINDS = ("port_scan", "host_scan", "beacon", "distributed_scan")
 KNOWN = {"one-host-72h": {"73.54.23.243"}, "three-hosts-labelled": {"104.156.155.13", "79.124.62.34"}}

@@ -12,10 +12,10 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from local_cluster import await_publication
 from promises.nemesis import Cluster
 from promises.transport import Transport
-from trial import TIDECP, tidecp
+from support.local_cluster import await_publication
+from support.trial import TIDECP, tidecp
 
 
 def by_thread(cluster: Cluster) -> dict[Path, tuple[int, int]]:

@@ -19,9 +19,9 @@ from urllib.parse import parse_qsl, quote, unquote, urlsplit
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests"))
 
-from local_cluster import await_publication, local_cluster, tidecp
-from plant import Flow, Kafka, Program
-from trial import TIDECP
+from support.local_cluster import await_publication, local_cluster, tidecp
+from support.plant import Flow, Kafka, Program
+from support.trial import TIDECP
 
 
 def messages(partition: int, form: str, count: int, connections: int) -> list[bytes]:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from local_cluster import await_publication, local_cluster
+from support.local_cluster import await_publication, local_cluster
 
 
 def main() -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from local_cluster import local_cluster
+from support.local_cluster import local_cluster
 
 
 def stand_in(cluster_url: str, delay: float) -> ThreadingHTTPServer:

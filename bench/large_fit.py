@@ -26,7 +26,6 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python" / "src"))
 import sudden_fit
 
-from local_cluster import local_cluster
 from promises.model import FIT_TOLERANCE, PROMISED_RATIO, RANDOM_STARTS
 from promises.nemesis import eventually
 from promises.record import Json
@@ -34,6 +33,7 @@ from promises.refit import REFITTERS, Refitter
 from promises.tensor import Factors, Indices, Tensor
 from promises.transport import Transport
 from promises.workload import FIRST_HOUR
+from support.local_cluster import local_cluster
 from tidecp import Client
 
 SMALL_CELLS = 2000

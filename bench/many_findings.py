@@ -21,7 +21,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from promises.nemesis import Cluster
 from promises.record import Json
 from promises.transport import Transport
-from trial import TIDECP, tidecp
+from support.trial import TIDECP, tidecp
 
 START = 1_700_002_800
 BATCH_FINDINGS = 10_000

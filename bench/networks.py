@@ -21,10 +21,10 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from many_findings import Bench, scattered
 
-from local_cluster import await_publication
 from promises.nemesis import Cluster
 from promises.transport import Transport
-from trial import TIDECP, tidecp
+from support.local_cluster import await_publication
+from support.trial import TIDECP, tidecp
 
 READS_IN_A_ROW = 10
 ENTRIES = 100_000

@@ -20,8 +20,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 import fit_streams
 
-from local_cluster import local_cluster, tidecp
-from trial import TIDECP
+from support.local_cluster import local_cluster, tidecp
+from support.trial import TIDECP
 
 STREAMS = ("standard", *fit_streams.KINDS)
 # The cells from which versions are pinned, and the entries that take every stream well beyond that.

@@ -24,10 +24,10 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
-from local_cluster import await_publication, tidecp
 from promises.nemesis import Cluster
 from promises.transport import Transport
-from trial import TIDECP
+from support.local_cluster import await_publication, tidecp
+from support.trial import TIDECP
 
 SAMPLED_HOUR = ("--from", "2026-01-01T01:00Z", "--to", "2026-01-01T02:00Z")  # The hosts are drawn from it.
 LOAD = """

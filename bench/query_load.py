@@ -20,9 +20,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 sys.path[:0] = [str(ROOT / "tests"), str(ROOT / "python" / "src")]
-from local_cluster import local_cluster  # noqa: E402
+from support.local_cluster import local_cluster  # noqa: E402
+from support.trial import TIDECP  # noqa: E402
 from tidecp import Client, Error  # noqa: E402
-from trial import TIDECP  # noqa: E402
 
 ANALYSTS = 400
 

@@ -33,7 +33,7 @@ from promises.record import Record
 from promises.refit import REFITTERS, Refitter
 from promises.transport import Transport
 from promises.workload import FIRST_HOUR, HEADER
-from trial import TIDECP, deliver
+from support.trial import TIDECP, deliver
 
 Flow = tuple[int, int, int, int, int]  # Source, destination, port, hour and count.
 

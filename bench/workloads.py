@@ -29,8 +29,8 @@ import fit_streams
 
 from promises.nemesis import Cluster
 from promises.transport import Reply, Transport
+from support.trial import run, tidecp
 from tidecp._batch import encode
-from trial import run, tidecp
 
 Columns = dict[str, NDArray[Any]]
 

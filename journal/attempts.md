@@ -74,7 +74,7 @@ That covers every pair, so clusters of more than 64 nodes do otherwise (below).
   choose, while others reach a node that it does not.
 
 The worst freshness in each episode, on real processes and a busy machine, from
-`pytest tests/test_partitions.py -k soak -s --soak-seconds 120 --soak-episodes many_links`:
+`pytest tests/failures/test_partitions.py -k soak -s --soak-seconds 120 --soak-episodes many_links`:
 
 | Choice of workers | Seconds |
 |---|---|

@@ -37,4 +37,4 @@ All bytes in the 8 s after a batch, on 16 nodes, for the second and third batch 
 
 So the model's traffic follows the batch. A full survey still followed the tensor, until [it too was changed](incremental-surveys.md).
 
-`tests/test_batch_traffic.py` counts all bytes on three nodes: 0.17 MB, where 0.5.0 took 1.4 MB at the least, and up to 37.
+`tests/model/test_batch_traffic.py` counts all bytes on three nodes: 0.17 MB, where 0.5.0 took 1.4 MB at the least, and up to 37.

@@ -56,7 +56,7 @@ The witness of 0.4.0 is taken over once, by a rename. Handing it back, control f
 
 Three nodes of 0.5.0 took 18,000 batches from as many producers, with pins. Two were upgraded, and 36,000 more batches followed, enough log for snapshots.
 The third node was then emptied and caught up from them, and the two went back to 0.5.0 on their own folders. After a full upgrade and a crash of all nodes,
-`covers` was the same on all three, as at each step before. `tests/test_rolling_upgrade.py` passes with that program too.
+`covers` was the same on all three, as at each step before. `tests/upgrade/test_rolling_upgrade.py` passes with that program too.
 
 ## A newcomer's trial of the contributing page
 

@@ -1,6 +1,6 @@
 # Fields that were not read
 
-Seven logs in the shape of real exporters', and two open bugs, were miscounted with exit code 0, although each row had a field that told what it was. The fixes add no exporter. `tests/exporter_rows.py` has made-up rows for each kind, and 0.7.0 failed 67 of the first 81 tests of `tests/test_exporter_fields.py`. The rest guard against fixing too much.
+Seven logs in the shape of real exporters', and two open bugs, were miscounted with exit code 0, although each row had a field that told what it was. The fixes add no exporter. `tests/support/exporter_rows.py` has made-up rows for each kind, and 0.7.0 failed 67 of the first 81 tests of `tests/exporters/test_exporter_fields.py`. The rest guard against fixing too much.
 
 ## Real datagrams
 
@@ -51,7 +51,7 @@ Variants of nine samples showed two misreadings, both fixed: a PAN-OS reply with
 
 ## What a second tester found
 
-A model that had not written the fixes ran about 200 made-up logs through this build and 0.7.0. The fixes had made these worse, and each now has a case in `tests/exporter_rows.py` or `tests/test_exporter_fields.py`.
+A model that had not written the fixes ran about 200 made-up logs through this build and 0.7.0. The fixes had made these worse, and each now has a case in `tests/support/exporter_rows.py` or `tests/exporters/test_exporter_fields.py`.
 
 | Log | What went wrong | Now |
 |---|---|---|
@@ -70,4 +70,4 @@ An event with packets, and with neither flags nor a count of replies, may be an 
 
 A cursor knows a log by its lines, so rows above it stay as they were sent, and only later ones are read the new way. If 0.7.0 sent no entry of a log, as for a hidden scan, it left no cursor and the whole log is now sent.
 
-One fix would have changed which lines are records: Matrix Market's sizes under an indented banner were the log's first record. They stay one, as an "other record", or the file would have passed for a new one. `tests/test_exporter_upgrade.py` sends half of every case with the real 0.7.0.
+One fix would have changed which lines are records: Matrix Market's sizes under an indented banner were the log's first record. They stay one, as an "other record", or the file would have passed for a new one. `tests/exporters/test_exporter_upgrade.py` sends half of every case with the real 0.7.0.

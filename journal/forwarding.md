@@ -24,7 +24,7 @@ A syslog server that dies between reading a line and writing it still loses that
 
 Plain syslog's guessing stays. The rule that a close does not confirm lines added during a hold was removed once, since no test needed it. That lost an event which 0.7.0 delivers, so it is back with a test. By reading, each rule is what makes one test of delivery pass:
 
-| Rule | Test in `tests/test_delivery.py` |
+| Rule | Test in `tests/alerts/test_delivery.py` |
 |---|---|
 | The trial, and a prompt close | `test_a_balancers_own_close_is_no_delivery_to_syslog` |
 | A longer pause after a late close | `test_a_syslog_server_that_always_closes_late_gets_later_events` |

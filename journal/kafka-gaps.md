@@ -31,7 +31,7 @@ A cursor of 0.6.0 has one landmark. There the fork is put behind the last messag
 librdkafka hides markers, but they lie in its queue. The fetcher moves what has come to a queue that nothing else adds to, and sees by its length how many were dropped before each message.
 Only a jump that markers do not fill is fetched again, with aborted messages. What is still missing then is a gap.
 
-All of this is tested against librdkafka's mock and `tests/broker.py`, and never against a real broker.
+All of this is tested against librdkafka's mock and `tests/support/broker.py`, and never against a real broker.
 
 ## Cost
 

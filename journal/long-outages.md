@@ -17,7 +17,7 @@ So skipping it used more disk, and not less.
 
 ## Measured
 
-`pytest tests/test_outage.py --outage-entries 600000000`, on three nodes of one thread with one down. Release 0.5.0 refused for good with 2.8 GB in each folder. Without the rules, the leader never refused, and saves went on to the end.
+`pytest tests/failures/test_outage.py --outage-entries 600000000`, on three nodes of one thread with one down. Release 0.5.0 refused for good with 2.8 GB in each folder. Without the rules, the leader never refused, and saves went on to the end.
 The third node then returned, the cells were coded over all three, and the cell count came back whole after one of the first two had lost its disk. That run was before sealed hours became files.
 
 The ordinary run of that test sends a million entries, which 0.5.0 passes too. Only the large one shows the cap.

@@ -31,7 +31,7 @@ memory beyond the smallest case, so we built none such. These choices make five 
 - **Founders that nothing has touched are alike,** so only the first is tried. Spin has no symmetry reduction of its own.
 
 Five nodes, one fault and two entries did not finish in four minutes at first. With the last choice and at most two elections they took 5 s and 0.9 million
-states. We did not measure those two apart. `tests/test_spec.py` lists the sizes. They are small: at five nodes a history has only two entries,
+states. We did not measure those two apart. `tests/checks/test_spec.py` lists the sizes. They are small: at five nodes a history has only two entries,
 so a forgotten vote that needs five nodes *and* a welcome is beyond it. The control log's random test covers that.
 
 ### What it found
@@ -64,7 +64,7 @@ Compiling the checker without optimisation took the 17 small checks from 74 s of
 
 ## Real processes
 
-`tests/test_histories.py` scripts each history on test hosts, with no load beside it, and offers batches to the side that must refuse. On 0.3.0, with 20 s of offers,
+`tests/failures/test_histories.py` scripts each history on test hosts, with no load beside it, and offers batches to the side that must refuse. On 0.3.0, with 20 s of offers,
 all 12 fail. We ran it with `init` and the witness's flag left out, and counted what was acknowledged and then missing after the cuts had healed.
 
 | History | Batches lost by 0.3.0 |
@@ -126,7 +126,7 @@ replacement, changes of voters, `resume`, and a leader that is restored with its
 records lie on one history. With any one of 15 remedies taken out, it finds a lost record.
 
 ```sh
-/usr/bin/python3 -m pytest tests/test_spec.py -s   # small sizes and the removals; --spec-large adds the rest
+/usr/bin/python3 -m pytest tests/checks/test_spec.py -s   # small sizes and the removals; --spec-large adds the rest
 ```
 
 It assumes that no membership has a majority of disks that went back, unless all of those can tell, or it is just one disk. It leaves out timing, snapshots of the log, `init`, the cluster's ids

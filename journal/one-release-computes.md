@@ -59,7 +59,7 @@ Under the promise checker, upgrades of the real 0.5.0 on 3, 4 and 5 nodes broke 
 ## Tests
 
 `src/testing/simulation/upgrade_test.cc` upgrades 3 to 6 nodes, with crashes, returns to the old release and forged mixed attempts. `src/cluster/leader/upgrade_test.cc` has the rules for memory.
-`tests/test_rolling_upgrade.py` runs real processes under the promise checker, and takes the real 0.5.0 as `TIDECP_PREVIOUS`.
+`tests/upgrade/test_rolling_upgrade.py` runs real processes under the promise checker, and takes the real 0.5.0 as `TIDECP_PREVIOUS`.
 
 ## A pin that was lost in mid-upgrade
 

@@ -101,7 +101,7 @@ But it took 2.4 to 2.6 s by the clock against 1.7 to 2.0, at a load of 70, so mo
 ## A stated direction
 
 The tester's made-up shapes had one more kind: a log that marks its replies in a column, and has no source port. Its replies were sent, since only records with a source port, an id or an event were judged at all,
-and only `is_reply` with the value `true` was read. A stated direction now decides under any of its usual words, with or without a source port. Eight cases in `tests/test_exporter_records.py` failed before.
+and only `is_reply` with the value `true` was read. A stated direction now decides under any of its usual words, with or without a source port. Eight cases in `tests/exporters/test_exporter_records.py` failed before.
 
 ## The rules in 0.6.0
 

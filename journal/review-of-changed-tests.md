@@ -149,7 +149,7 @@ A model that had written none of 30ca06e3, fe4ed692, e35904bb and 9ac46bf0 compa
 | `test_only_calls_are_stored`, an expected failure | `test_a_row_that_may_be_a_call_counts` | It wants the opposite answer, exactly, for rows that [read two ways](bugs/rows_that_read_two_ways.md). That is a limit and no fix. It no longer sends a `conn.log` first, so nothing tests a Zeek record whose `uid` an earlier run has sent. |
 | `test_a_balancer_that_gives_up_late_loses_no_event`, an expected failure | `test_a_peer_that_drops_what_it_reads_loses_no_event_of_relp`, `test_a_line_that_plain_syslog_loses_leaves_a_gap` | For RELP yes: the same balancer, and the exact list at a real rsyslog. Plain syslog still loses the event, and the test demands the gap. |
 | `test_each_probe_of_a_scan_counts`, `test_a_connection_counts_once` | `test_each_call_counts_once_at_its_start` | Stricter in what it checks: hour, count, exit code and `--strict`. Its inputs are smaller, with 40 ports for 100 and four of Argus's reports for ten. The old file, unchanged but for its mark, passed all 10 cases, and the ten reports are back. |
-| The helpers of `test_forward.py` | `tests/receivers.py` | Moved unchanged. |
+| The helpers of `test_forward.py` | `tests/support/receivers.py` | Moved unchanged. |
 
 That model then replaced two of the new tests, since [events keep their order again](forwarding.md#rejected-events): the webhook's and RELP's cases of `test_a_rejected_event_holds_up_no_other_and_is_not_lost`, and `test_a_findings_end_waits_for_its_rejected_opening`. `test_events_keep_their_order_through_rejections_and_a_restart` took their place, and nobody else has reviewed it yet.
 

@@ -20,7 +20,7 @@ restarted follower would send the file again. As it is, a plain run over the fol
 - A rotation between CR and LF held its row back.
 - A copy that was too short was joined to the next file in the two looks before it was found to be short.
 
-`tests/test_ingest_rotation.py` has the histories on real processes. `src/tools/ingest/rotation_test.cc` runs more seeds with `TIDECP_SEEDS`.
+`tests/ingest/test_ingest_rotation.py` has the histories on real processes. `src/tools/ingest/rotation_test.cc` runs more seeds with `TIDECP_SEEDS`.
 
 ## What copy and truncate drops
 

@@ -24,4 +24,4 @@ Only the last was built.
 
 **Not measured:** the cost on a node of batches with thousands of sites. Each new site takes one control record, in turn.
 
-**Test:** `tests/test_site_map.py`.
+**Test:** `tests/ingest/test_site_map.py`.

@@ -20,7 +20,7 @@ Real processes ran on four cores of a machine that was busy with other work. Eac
 | The same | 300 and 1,001 simulated | 6 | 25-32 s, and no attempt is restarted |
 
 ```sh
-python3 -m pytest tests/test_partitions.py -k soak -s --soak-seconds 240 --soak-episodes lossy_minority  # --soak-seed 2
+python3 -m pytest tests/failures/test_partitions.py -k soak -s --soak-seconds 240 --soak-episodes lossy_minority  # --soak-seed 2
 TIDECP_EPISODES=400 build/simulation_test --gtest_filter='*AMinorityLoses*:*ASoundLeader*:*SlightLoss*'
 TIDECP_EPISODES=4 TIDECP_NODES=128 build/simulation_test --gtest_filter='*Large*'
 ```
@@ -31,7 +31,7 @@ In some episodes on 300 and 1,001 nodes with few cuts, a worker that lost its li
 ## Overload and a slow node
 
 ```sh
-taskset -c 0-3 python3 -m pytest tests/test_pressure.py -s --pressure-seconds 20
+taskset -c 0-3 python3 -m pytest tests/failures/test_pressure.py -s --pressure-seconds 20
 ```
 
 These figures are from before 0.4.0, when a batch did not wait for a place in the queue. The nodes share two cores at rank 32. Every promise but fit is checked on the record, the cells included.

@@ -58,4 +58,4 @@ Real logrotate under a busy writer showed no fault, in nine runs of 12 rotations
 
 **Costs:** a run's files that have another log's landmark are sent one at a time. A new generic log holds its first rows back, as one of flows does. Neither was timed.
 
-**Tests:** `src/tools/ingest/pieces_test.cc`, above all `NoRowOfAnEditedPieceIsLostOrCountsTwice` and `LongPiecesOfOneLogMayComeInAnyOrder`. `tests/test_piece_upgrade.py` goes on from the last release.
+**Tests:** `src/tools/ingest/pieces_test.cc`, above all `NoRowOfAnEditedPieceIsLostOrCountsTwice` and `LongPiecesOfOneLogMayComeInAnyOrder`. `tests/upgrade/test_piece_upgrade.py` goes on from the last release.

@@ -2,7 +2,7 @@
 
 A model that had not written [the mechanism](unsure-rows.md) drew an hour of 3,000 connections of ten kinds, and 37 kinds of scan and beacon. It wrote them in up to 13 exporters' forms, with one router, two, or asymmetric routes. The connections went as one file, a folder, twelve logs read alone, with four logs missing, and with rows reversed or shuffled. Three forms also went to a node: in turn, side by side, shuffled, half written, and after 0.7.0 had sent five and a half logs.
 
-No route lost a connection, and after 0.7.0's logs no count was too high that 0.7.0 had not made so. But counts passed their bound, and scans and beacons that 0.7.0 counted were unsure, which hides them from the findings. `tests/test_unsure_rows.py` has the cases.
+No route lost a connection, and after 0.7.0's logs no count was too high that 0.7.0 had not made so. But counts passed their bound, and scans and beacons that 0.7.0 counted were unsure, which hides them from the findings. `tests/exporters/test_unsure_rows.py` has the cases.
 
 | Input | Before | The change | After |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 /*
  * The control log's rule of agreement, for the model checker spin. docs/guarantees.md says what it
- * covers and leaves out. tests/test_spec.py runs it, also without each remedy: see the NO_ macros.
+ * covers and leaves out. tests/checks/test_spec.py runs it, also without each remedy: see the NO_ macros.
  *
  * The one property is that all committed entries lie on one history. An acknowledgement and a
  * confirmation of `latest` each wait for a quorum as an entry does, so it covers them too.

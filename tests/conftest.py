@@ -9,14 +9,14 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("story", "trial")
+pytest.register_assert_rewrite("support")
 
 from promises.hosts import HostCluster, private_network, why_no_hosts  # noqa: E402
 from promises.nemesis import Cluster  # noqa: E402
 from promises.recorder import Load  # noqa: E402
 from promises.transport import Transport  # noqa: E402
-from story import Begin, Story  # noqa: E402
-from trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, print_logs  # noqa: E402
+from support.story import Begin, Story  # noqa: E402
+from support.trial import LIGHT_LOAD, TIDECP, StartCluster, StartTrial, Trial, print_logs  # noqa: E402
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

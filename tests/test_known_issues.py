@@ -19,9 +19,9 @@ import pytest
 from promises.cap import MIB, peak_bytes, resident_bytes
 from promises.nemesis import Cluster
 from promises.workload import FIRST_HOUR, HEADER, host
-from test_ledger import ask
-from test_outage import settled
-from trial import ROOT, TIDECP, StartCluster, tidecp
+from support.api import ask
+from support.failures import settled
+from support.trial import ROOT, TIDECP, StartCluster, tidecp
 
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
 

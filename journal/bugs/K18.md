@@ -52,4 +52,4 @@ A resume now waits for the outcome of its node's last vote.
 **A tail that was left.** Another shift in timing gave one reboot of over 90 s. A leader with lossy links stopped its copies at its first commit, and stepped down before a majority had heard of it. The next election
 then needed every voter again. It now goes on until a majority says that it is sound. Of 300 simulated reboots since, the worst took 20 s.
 
-**On real processes,** `tests/test_bad_links.py` reboots 9 and 65 nodes behind cut links, and with four at 50% loss.
+**On real processes,** `tests/failures/test_bad_links.py` reboots 9 and 65 nodes behind cut links, and with four at 50% loss.

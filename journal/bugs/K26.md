@@ -22,7 +22,7 @@ Eight episodes then waited 7.6, 7.8, 3.1, 6.4, 9.6, 10.3, 10.6 and 11.7 s at wor
 
 **A mistake on the way:** A helper that was itself reached by a detour looked sound, and a cut link that answered by one looked lossy. Nodes that reached only the leader then took seven attempts to settle. Neither counts now.
 
-**On real processes** (`tests/test_bad_links.py`, 65 nodes, 30% loss on nine links) all six ends went round the links, but one run had no version for about 18 s. What was already sent on a link stays stuck there,
+**On real processes** (`tests/failures/test_bad_links.py`, 65 nodes, 30% loss on nine links) all six ends went round the links, but one run had no version for about 18 s. What was already sent on a link stays stuck there,
 so each link that is found late ends an attempt, and two nodes lost their tiles for 15 s. The test's first draft demanded that none does. It now waits until all six work again with the loss still on.
 
 That wait first asked for tiles, and failed in one run of three. A node had been left out twice, for 15 and 30 s, and had then worked for a minute with no tile.

@@ -8,8 +8,8 @@ acknowledged batches.
 **Still open.** The nodes that act cannot tell such a run from one in which they must go on. [Which rollbacks can be
 seen](../unseen-rollbacks.md) has the pairs of runs, and the remedies that we considered.
 
-**Test:** `NO_WITNESS` in `tests/test_spec.py` is the snapshot with memory, and finds the lost record.
-`tests/test_second_history.py`, `test_a_snapshot_with_memory_loses_nothing`. It is expected to fail.
+**Test:** `NO_WITNESS` in `tests/checks/test_spec.py` is the snapshot with memory, and finds the lost record.
+`tests/failures/test_second_history.py`, `test_a_snapshot_with_memory_loses_nothing`. It is expected to fail.
 
 ## A second opinion
 

@@ -29,6 +29,6 @@ What remains is its share of the merges, and the nodes that count most of a heav
 If the root still stands out there, the next step is to deal a source's fans among the workers, each of which then adds and judges its own.
 
 **Tests:** `Report.TheRootReadsEachMembersPartOfASumOnce` counts the items that the root codes: 10 on nine members, and 98 without the fix.
-`test_a_refresh_is_balanced_on_nine_nodes` in `tests/test_bench.py` runs the billion, with `--issues-at-scale`. It has not been run yet.
+`test_a_refresh_is_balanced_on_nine_nodes` in `tests/operations/test_bench.py` runs the billion, with `--issues-at-scale`. It has not been run yet.
 
 **Cost:** none known.

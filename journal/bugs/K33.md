@@ -34,4 +34,4 @@ trade a reply that says "unknown" for one that may be too low.
 **Fixed, of X8.** A reply with cells named the version that was asked for, and had later counts, perhaps of a different version from each
 node that owned some. It now names the one version whose counts it has: [how](../cells-of-one-version.md).
 
-**Tests:** `Pins.ClaimNoStalenessThatIsTooLowAfterARebootOfAll`, `CellsOfManyOwners.*` and `tests/test_cells.py`.
+**Tests:** `Pins.ClaimNoStalenessThatIsTooLowAfterARebootOfAll`, `CellsOfManyOwners.*` and `tests/api/test_cells.py`.

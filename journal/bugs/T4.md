@@ -9,7 +9,7 @@
 **Fix:** It excuses only a stale read from a node that has confirmed nothing since its own fault, and records of machines that may all have rebooted.
 See [Staleness across restarts](../staleness-across-restarts.md).
 
-**Test:** `tests/test_checker.py`, `test_only_a_node_that_cannot_ask_may_not_know_its_staleness`.
+**Test:** `tests/checks/test_checker.py`, `test_only_a_node_that_cannot_ask_may_not_know_its_staleness`.
 
 **Cost:** None.
 

@@ -8,4 +8,4 @@
 
 **Fix:** Nodes keep the contacts that they began with.
 
-**Test:** `tests/test_membership.py`, and the soak.
+**Test:** `tests/operations/test_membership.py`, and the soak.

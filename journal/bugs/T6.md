@@ -9,7 +9,7 @@
 **Fix:** Every number in `batches_behind` is checked. With `only_planned_stops` a 503 fails the record, unless that node is starting. No failure
 excuses 410 for a pinned version, here or in the simulation.
 
-**Test:** `tests/test_checker.py`, `test_a_planned_stop_excuses_only_that_nodes_reads`.
+**Test:** `tests/checks/test_checker.py`, `test_a_planned_stop_excuses_only_that_nodes_reads`.
 
 **Cost:** None.
 

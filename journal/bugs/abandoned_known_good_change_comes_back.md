@@ -15,4 +15,4 @@ With no answer the command fails, and says that the node may yet make the change
 
 **Cost:** One more request. If the node fails between the read and its answer to the change, the command fails.
 
-**Tests:** `test_a_change_that_a_node_may_yet_make_is_not_made_at_another` and `test_a_paused_node_is_left_no_change_to_make_when_it_wakes` in `tests/test_clients.py`.
+**Tests:** `test_a_change_that_a_node_may_yet_make_is_not_made_at_another` and `test_a_paused_node_is_left_no_change_to_make_when_it_wakes` in `tests/api/test_clients.py`.

@@ -9,6 +9,6 @@
 **Fix:** The greeting says where the caller's own log has it. If the resumed cluster still lists that address, and [knows no later boot there](replaced_machine_retakes_seat_after_resume.md), the caller is that member. A copy lists its own addresses, or none,
 so its original stays out. The node counts only once it has a new incarnation, as any absent one does.
 
-**Test:** `tests/test_copies.py`, `test_a_node_that_missed_a_resume_returns_at_a_new_address`.
+**Test:** `tests/backup/test_copies.py`, `test_a_node_that_missed_a_resume_returns_at_a_new_address`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@ higher.
 **Fix:** Every resume gives the cluster a new id, and a node takes no request under an earlier or unrelated one. See [A
 copy is another cluster](../copies.md).
 
-**Test:** `tests/test_copies.py`, `test_an_absent_node_with_an_undone_history_is_turned_away_by_the_restored_nodes`.
+**Test:** `tests/backup/test_copies.py`, `test_an_absent_node_with_an_undone_history_is_turned_away_by_the_restored_nodes`.
 
 **Cost:** An absent node whose history has a resume of its own is turned away, and logs that, but does not stop.

@@ -9,7 +9,7 @@ Found by a model measuring 0.6.0: acknowledgements waited 13 to 26 s. On one nod
 - **Cost.** A version may need up to two more checks or refreshes. A large batch that used to wait 4 to 20 s gets 429, and is sent again. It needs protocol 7.
 - **What failed.** The root's word first lapsed after 2 s. But the root says nothing during a long step, so batches waited again.
   Rounds beside refreshes took nearly full nodes of 120 MB to between 120 and 124 MB, from 110 to 114, in five runs each. So above 70% of its planned room, a cluster admits nothing beside a closed gate, and even small batches get 429 after 4 s. Three runs then peaked at 107 to 110 MB.
-- **Tests.** `Stalls` in `src/testing/simulation/stalls_test.cc`, and `tests/test_long_refreshes.py`.
+- **Tests.** `Stalls` in `src/testing/simulation/stalls_test.cc`, and `tests/model/test_long_refreshes.py`.
   `OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefresh` demanded that a batch of 30 entries wait out a refresh, and now demands that it joins that version.
 
 **Open in a nearly full cluster.** Refusing its small batches also refused the new bins that move its window, and `test_later_hours_get_into_a_cluster_that_a_surge_has_filled` failed on a busy machine. They now wait for the refresh, as in 0.6.0.

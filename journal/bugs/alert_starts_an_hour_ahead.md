@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_an_alert_starts_in_the_past_and_keeps_its_start` in `tests/test_delivery.py`
+**Test:** `test_an_alert_starts_in_the_past_and_keeps_its_start` in `tests/alerts/test_delivery.py`

@@ -8,6 +8,6 @@
 
 **Fix:** They serve what they have applied, and read their model log back while they wait.
 
-**Test:** `tests/test_versions.py`, `test_stale_reads_go_on_while_the_cluster_waits`.
+**Test:** `tests/api/test_versions.py`, `test_stale_reads_go_on_while_the_cluster_waits`.
 
 **Cost:** None.

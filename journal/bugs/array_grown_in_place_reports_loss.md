@@ -8,4 +8,4 @@
 
 **Fix:** The bracket is left out of that comparison.
 
-**Test:** `test_a_short_array_that_grows_in_place_has_lost_nothing` in `tests/test_ingest_watching.py`.
+**Test:** `test_a_short_array_that_grows_in_place_has_lost_nothing` in `tests/ingest/test_ingest_watching.py`.

@@ -10,4 +10,4 @@
 
 **Rejected:** To keep the rest apart. If it begins with an equal flow, it has the name that the whole array has at the next run.
 
-**Test:** `test_an_array_of_one_flow_grows_by_equal_ones` in `tests/test_ingest_chance.py`.
+**Test:** `test_an_array_of_one_flow_grows_by_equal_ones` in `tests/ingest/test_ingest_chance.py`.

@@ -13,4 +13,4 @@ Such files now go first, and the producers are then listed again.
 
 **Wrong guess:** That the matcher only had to look for the name apart. The two files were still sent at the same time.
 
-**Tests:** `test_two_states_of_an_array_that_grew_from_one_row_go_in_turn` and `test_a_copy_that_ends_with_its_first_row_counts_once` in `tests/test_ingest_rotation.py`.
+**Tests:** `test_two_states_of_an_array_that_grew_from_one_row_go_in_turn` and `test_a_copy_that_ends_with_its_first_row_counts_once` in `tests/ingest/test_ingest_rotation.py`.

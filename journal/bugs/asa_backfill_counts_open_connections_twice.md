@@ -10,4 +10,4 @@
 
 **Cost:** As in 0.6.0, a connection that was open before the first log ever sent does not count. A follower of teardowns alone holds its first rows until a connection has begun and ended, or for 256 rows.
 
-**Test:** `test_logs_are_sent_in_either_order` in `tests/test_ingest_asa.py`.
+**Test:** `test_logs_are_sent_in_either_order` in `tests/ingest/test_ingest_asa.py`.

@@ -10,6 +10,6 @@
 
 **Cost:** A permit has no id. If it is logged, a connection that uses the same ports again within 20 s counts with the one before.
 
-**Test:** "asa's denials", "asa's other connections" in `tests/test_syslog.py`.
+**Test:** "asa's denials", "asa's other connections" in `tests/exporters/test_syslog.py`.
 
 **Left out on purpose:** 106015, "no connection". It mostly names late packets of closed connections, from either end, so every busy server would look like a scanner.

@@ -10,4 +10,4 @@
 
 **Cost:** Such logs now need `--time-zone`. An ASA's zone may have any name, and only about 60 are told from a host's.
 
-**Test:** "named zones", "a named zone", "another zone" in `tests/test_syslog.py`.
+**Test:** "named zones", "a named zone", "another zone" in `tests/exporters/test_syslog.py`.

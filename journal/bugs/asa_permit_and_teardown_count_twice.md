@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_a_permit_stands_for_one_teardown` in `tests/test_ingest_asa.py`.
+**Test:** `test_a_permit_stands_for_one_teardown` in `tests/ingest/test_ingest_asa.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** A connection that was built in a log which is never sent, between two that are, does not count.
 
-**Test:** `test_connections_stay_open_through_quiet_hours` in `tests/test_ingest_asa.py`.
+**Test:** `test_connections_stay_open_through_quiet_hours` in `tests/ingest/test_ingest_asa.py`.

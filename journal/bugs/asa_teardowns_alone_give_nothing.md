@@ -10,4 +10,4 @@
 
 **Cost:** A client whose port is below its server's is stored reversed, since a teardown does not say which end began.
 
-**Test:** `cisco asa, with teardowns alone` in `tests/test_exporter_records.py`.
+**Test:** `cisco asa, with teardowns alone` in `tests/exporters/test_exporter_records.py`.

@@ -15,4 +15,4 @@ It needs a client that uses one source port again within about two minutes.
 
 **The fix:** the past notes each pair of a connection and an observer whose copy has come. A further call of that observer is matched with another connection if there is one, and is otherwise unsure, since rows that are out of order may have been paired wrongly. The notes are made only for exporters with windows. A flag in the connection would not do for three interfaces. Storing every copy that is over 5 s away as unsure would add a cell for most calls inside a VPC.
 
-**Test:** `tests/test_unsure_rows.py`.
+**Test:** `tests/exporters/test_unsure_rows.py`.

@@ -8,4 +8,4 @@ The cursors alone would not do. They show that 0.7.0 began a feed after this log
 
 **A limit:** 0.7.0 did not list the flows that have no TCP flags, and would itself have counted those in both logs. Nothing in the cluster names them, so they still count twice at that one seam.
 
-**Test:** `tests/test_separate_runs.py`, with `TIDECP_PREVIOUS` naming 0.7.0.
+**Test:** `tests/ingest/test_separate_runs.py`, with `TIDECP_PREVIOUS` naming 0.7.0.

@@ -8,4 +8,4 @@
 
 **Fix:** Each child resets SIGINT before it unblocks it.
 
-**Test:** `tests/test_up.py`, `test_nodes_that_are_still_starting_are_stopped`.
+**Test:** `tests/operations/test_up.py`, `test_nodes_that_are_still_starting_are_stopped`.

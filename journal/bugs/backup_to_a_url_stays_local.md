@@ -8,4 +8,4 @@
 
 **Fix:** Every option that means a file or a folder refuses a value whose first part ends in a colon, or that begins with `user@host:` (`tools/cli/paths.cc`). The first fix knew only `scheme://`, and so missed scp's forms and `s3:/bucket/x`, which is what Python's `Path` makes of the URL. rclone's `remote:bucket` stays a local name, since it cannot be told from `backup-04:00`. Such a folder can still be named as `./s3://bucket/x`.
 
-**Test:** `tests/test_paths.py`
+**Test:** `tests/api/test_paths.py`

@@ -10,6 +10,6 @@
 
 **Cost:** None on sound topics.
 
-**Test:** `test_a_damaged_batch_is_a_gap_of_just_its_messages` in `tests/test_kafka_gaps.py`.
+**Test:** `test_a_damaged_batch_is_a_gap_of_just_its_messages` in `tests/kafka/test_kafka_gaps.py`.
 
 **What failed:** the first fix hung at two damaged batches in a row. The answer to librdkafka's fetch from a wild offset came after the next seek, and ended it. A seek that meets only that error is now made once more.

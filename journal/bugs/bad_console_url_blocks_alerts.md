@@ -6,4 +6,4 @@
 
 **Fix:** The console's URL, the receivers' ports and the headers are checked at the start. [A rejected event](../forwarding.md#rejected-events) no longer holds up other findings.
 
-**Tests:** `tests/test_receivers.py`.
+**Tests:** `tests/alerts/test_receivers.py`.

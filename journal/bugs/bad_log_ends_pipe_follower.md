@@ -10,4 +10,4 @@
 
 **How it ended.** Right. The rest of a refused writer's bytes is read and dropped, and the next writer is sent. The follower ends only if that writer is still there after 5 s.
 
-**Tests:** `test_a_large_damaged_log_holds_up_no_later_writer` in `tests/test_ingest_pipes.py`.
+**Tests:** `test_a_large_damaged_log_holds_up_no_later_writer` in `tests/ingest/test_ingest_pipes.py`.

@@ -12,6 +12,6 @@
 
 **What that left open:** A balancer that always gives one client the same machine hides the original, as a proxy that was turned to a restore does. A new client takes whichever cluster answers first.
 
-**Test:** `test_a_balancer_that_also_leads_to_a_trial_gives_it_no_rows` in `tests/test_trials.py`
+**Test:** `test_a_balancer_that_also_leads_to_a_trial_gives_it_no_rows` in `tests/backup/test_trials.py`
 
-**Closed in 0.8.0:** a restore [is born a trial](../trials.md), and the rules above are gone. `test_a_trial_behind_a_balancer_takes_no_new_clients_batch` in `tests/test_trials.py` shows it.
+**Closed in 0.8.0:** a restore [is born a trial](../trials.md), and the rules above are gone. `test_a_trial_behind_a_balancer_takes_no_new_clients_batch` in `tests/backup/test_trials.py` shows it.

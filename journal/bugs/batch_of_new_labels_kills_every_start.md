@@ -10,7 +10,7 @@ at every start.
 **Fix:** The receiving node estimates how many different labels a batch names. It counts as that many entries, if that
 is more, until it is published (`intake/room.cc`).
 
-**Test:** `test_a_batch_is_priced_by_its_labels` in `tests/test_publishing.py`.
+**Test:** `test_a_batch_is_priced_by_its_labels` in `tests/model/test_publishing.py`.
 
 **Cost:** One more hash of each key at intake. Batches of mostly different labels must be smaller on a small node.
 
@@ -18,6 +18,6 @@ is more, until it is published (`intake/room.cc`).
 is damaged, but its node must be given a higher limit.
 
 Since [large_batch_starves_all_senders](large_batch_starves_all_senders.md), this batch gets 413, as it could never fit. The finder's script knows only 200 and
-429, and so cannot judge that. The test in `tests/test_publishing.py` expects the 413.
+429, and so cannot judge that. The test in `tests/model/test_publishing.py` expects the 413.
 It is right: one dense copy of those 2.6 million rows takes 333 of the 600 MB, and a refresh holds about three. A script that also shrinks its batch after a 413 got
 107,060 entries in, with a peak of 262 MB. `test_a_new_bin_that_would_fit_an_empty_node_must_wait_on_a_fuller_one` has the case of a 429.

@@ -12,4 +12,4 @@ the largest batch would then not grow with the cluster.
 
 Claims live in the leader's memory, so batches that straddle an election can still share the room. So can those that use the reserve of a full cluster's new bin, and all below protocol 5.
 
-**Test:** `tests/test_shared_room.py`, and `WritersThatEachHaveRoomForABatchDoNotAllTakeOne` in `src/intake/room_test.cc`.
+**Test:** `tests/memory/test_shared_room.py`, and `WritersThatEachHaveRoomForABatchDoNotAllTakeOne` in `src/intake/room_test.cc`.

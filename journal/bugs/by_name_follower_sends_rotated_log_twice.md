@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_a_log_that_goes_by_name_is_packed_and_deleted_under_a_follower` in `tests/test_ingest_rotation.py`.
+**Test:** `test_a_log_that_goes_by_name_is_packed_and_deleted_under_a_follower` in `tests/ingest/test_ingest_rotation.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** With no flags, a call from such a port to a service other than NFS was taken for a reply, as in 0.6.0, until [a narrower rule](flagless_call_from_reserved_port_is_reversed.md).
 
-**Test:** `UnpairedFlowsOfReservedPortsDoNotHoldUpAFollower` in `src/tools/ingest/series_test.cc`, and `test_a_reserved_port_may_be_the_server` in `tests/test_exporter_records.py`.
+**Test:** `UnpairedFlowsOfReservedPortsDoNotHoldUpAFollower` in `src/tools/ingest/series_test.cc`, and `test_a_reserved_port_may_be_the_server` in `tests/exporters/test_exporter_records.py`.

@@ -5,4 +5,4 @@ Found by a model testing the core. A decomposition over the history gave 200 of 
 - **Cause.** That of [the lost triage](nightly_scan_returns_without_its_triage.md): the finding had forgotten them.
 - **Fix.** The finding's expired hosts and ports join its box.
 - **What remains.** A set too scattered to be kept exactly is left out, since its gaps hold strangers. An expired victim's heavy fibres count too.
-- **Test.** `test_a_scans_campaign_has_the_targets_of_its_expired_bins` in `tests/test_campaigns.py`.
+- **Test.** `test_a_scans_campaign_has_the_targets_of_its_expired_bins` in `tests/queries/test_campaigns.py`.

@@ -5,4 +5,4 @@ Found by a model testing the fixes to findings. Two scans with 42% of their targ
 - **Cause.** The bar was a cosine of 0.3, where the manual says most targets.
 - **Fix.** It is 0.5.
 - **Cost.** Scanners that each take a random half of a network lie at the bar, and are parted by chance.
-- **Test.** `test_a_campaign_has_most_targets_in_common` in `tests/test_campaigns.py`.
+- **Test.** `test_a_campaign_has_most_targets_in_common` in `tests/queries/test_campaigns.py`.

@@ -10,6 +10,6 @@ cancel.
 **Fix:** A component's reply has `cancelled`, which is true if the others take back over half of it at its strongest
 cell. The console lists those last, with a note in place of the weight.
 
-**Test:** `tests/test_components.py`, `test_components_that_cancel_are_marked`.
+**Test:** `tests/model/test_components.py`, `test_components_that_cancel_are_marked`.
 
 **Cost:** The reply reads one row for each mode of each component.

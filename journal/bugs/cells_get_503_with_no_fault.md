@@ -8,6 +8,6 @@
 
 **Fix:** The owner waits until its ledger has a version whose share it holds.
 
-**Test:** `tests/test_versions.py`, `test_a_rolling_restart_fails_no_read`. It is a race, so that test shows it only now and then.
+**Test:** `tests/api/test_versions.py`, `test_a_rolling_restart_fails_no_read`. It is a race, so that test shows it only now and then.
 
 **Cost:** None.

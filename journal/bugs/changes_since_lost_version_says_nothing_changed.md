@@ -10,7 +10,7 @@ the backup's last version.
 
 **Fix:** From protocol 5 on the ledger remembers each jump, and a V inside one gets 410.
 
-**Test:** `test_the_changes_since_a_version_that_a_restore_undid_are_refused` in `tests/test_copies.py`.
+**Test:** `test_the_changes_since_a_version_that_a_restore_undid_are_refused` in `tests/backup/test_copies.py`.
 
 **Cost:** Two numbers in the ledger for each resume. Jumps from before protocol 5 [need another rule](changes_since_false_after_restore_of_old_backup.md).
 

@@ -8,4 +8,4 @@
 
 **Fix:** It rests on the time of birth, where the file system keeps one. See [restores.md](../restores.md).
 
-**Test:** `test_a_change_of_modes_makes_no_copy` in `tests/test_backup.py`.
+**Test:** `test_a_change_of_modes_makes_no_copy` in `tests/backup/test_backup.py`.

@@ -11,7 +11,7 @@ rows had the same fault, by the hash of a row's place.
 would not do for the layers: hosts of different networks can share all 64 bits. No stored format depends on either
 table.
 
-**Test:** `tests/test_guards.py`, `test_destinations_chosen_for_one_hash_cost_no_more_than_others`, for each table.
+**Test:** `tests/access/test_guards.py`, `test_destinations_chosen_for_one_hash_cost_no_more_than_others`, for each table.
 
 Positions still use the public hash, since they are stored. Chosen sources can so share one position and unbalance the
 tiles, which is the matter of `long_fibres_are_never_balanced`.

@@ -10,4 +10,4 @@
 
 **Cost:** An NFS client on one of those nine ports is reversed if the times cannot tell, as in 0.6.0.
 
-**Test:** `test_a_reserved_port_may_be_the_server` in `tests/test_exporter_records.py`.
+**Test:** `test_a_reserved_port_may_be_the_server` in `tests/exporters/test_exporter_records.py`.

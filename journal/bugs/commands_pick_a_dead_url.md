@@ -10,5 +10,5 @@ current.
 **Fix:** All go through `Cluster::ask`, which tries each of a few nodes at least once. An export starts a file again at
 another node. A request that may take hours asks `/healthz` every 10 s, and leaves a node that has hung.
 
-**Test:** `tests/test_clients.py`, `test_each_command_gets_past_a_dead_node` and
+**Test:** `tests/api/test_clients.py`, `test_each_command_gets_past_a_dead_node` and
 `test_a_long_request_leaves_a_node_that_has_hung`.

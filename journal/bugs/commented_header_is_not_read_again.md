@@ -8,4 +8,4 @@
 
 **Fix:** It is tried again if it has the table's separator, and no colon as a remark would.
 
-**Test:** `tests/test_exporters.py`, "joined tables whose headers are comments".
+**Test:** `tests/exporters/test_exporters.py`, "joined tables whose headers are comments".

@@ -10,6 +10,6 @@
 
 **Cost:** A second client and one more fetch for each aborted transaction.
 
-**Test:** `test_compaction_is_a_gap_and_transactions_are_none` in `tests/test_kafka_gaps.py`.
+**Test:** `test_compaction_is_a_gap_and_transactions_are_none` in `tests/kafka/test_kafka_gaps.py`.
 
 **Guessed wrongly:** that markers are all that librdkafka drops from a queue. Each start puts one note there, which hid a hole of one offset until the test showed it.

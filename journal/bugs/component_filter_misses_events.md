@@ -10,4 +10,4 @@
 
 **Cost:** A poller that has gone past the event by then does not get it again. It gets the next growth or the end.
 
-**Test:** `test_events_pass_by_a_component_that_their_finding_gained_later` in `tests/test_delivery.py`
+**Test:** `test_events_pass_by_a_component_that_their_finding_gained_later` in `tests/alerts/test_delivery.py`

@@ -1,6 +1,6 @@
 # console_shows_stale_or_foreign_text
 
-**Fixed.** The tests are in `tests/test_console_truth.py`.
+**Fixed.** The tests are in `tests/console/test_console_truth.py`.
 
 | It showed | Cause | Fix |
 |---|---|---|

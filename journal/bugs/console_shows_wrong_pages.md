@@ -8,4 +8,4 @@
 
 **Fix:** The node filters by `port`. Pages read in turns, name the version of cells, and say what is left out. They also mark components that others cancel.
 
-**Test:** `tests/test_console.py`, `test_shows_all_of_an_answer_or_says_what_is_missing`.
+**Test:** `tests/console/test_console.py`, `test_shows_all_of_an_answer_or_says_what_is_missing`.

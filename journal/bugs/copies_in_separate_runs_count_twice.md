@@ -18,4 +18,4 @@
 - Runs at the same time. When either sends its first batch, the cluster may hold nothing of the other. Its input then equals that of a network with one router, which must be exact. Only the cluster could decide, by keeping every start. This also holds for the seams of one feed of two routers whose logs are sent side by side.
 - A log that shares none of the other run's first 4,096 flows, or whose header differs, or that comes once the other's roster is overwritten. Its input equals that of a router in another network.
 
-**Test:** `tests/test_separate_runs.py`.
+**Test:** `tests/ingest/test_separate_runs.py`.

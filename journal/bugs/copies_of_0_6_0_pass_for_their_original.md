@@ -7,4 +7,4 @@
 
 **Fix:** Where a cluster cannot tell its lineage, `backup` compares the addresses in the two ledgers. A client whose URLs answer as several live clusters stops, unless one [was promoted](../trials.md) in the others' place.
 
-**Tests:** `test_a_copy_from_before_the_upgrade_stays_live_and_gets_nothing_of_its_originals` and `test_a_client_of_two_unrelated_clusters_stops` in `tests/test_promotion.py`
+**Tests:** `test_a_copy_from_before_the_upgrade_stays_live_and_gets_nothing_of_its_originals` and `test_a_client_of_two_unrelated_clusters_stops` in `tests/backup/test_promotion.py`

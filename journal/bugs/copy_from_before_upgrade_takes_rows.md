@@ -8,4 +8,4 @@
 
 **Fix:** That of [a copy on retired machines](copy_on_retired_machines_takes_rows.md). It compares the members' addresses, which every level has.
 
-**Test:** `test_a_copy_from_before_the_upgrade_gets_no_rows` in `tests/test_trials.py`
+**Test:** `test_a_copy_from_before_the_upgrade_gets_no_rows` in `tests/backup/test_trials.py`

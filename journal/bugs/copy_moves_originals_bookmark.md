@@ -10,4 +10,4 @@
 
 **Cost:** One small file for each resume.
 
-**Test:** `test_a_copy_leaves_the_originals_bookmark_alone` in `tests/test_lineage.py`
+**Test:** `test_a_copy_leaves_the_originals_bookmark_alone` in `tests/backup/test_lineage.py`

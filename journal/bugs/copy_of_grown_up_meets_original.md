@@ -9,6 +9,6 @@ original lost acknowledged batches.
 
 **Fix:** A copy at another address calls only its `--peers`. See [A copy is another cluster](../copies.md).
 
-**Test:** `tests/test_copies.py`, `test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired`.
+**Test:** `tests/backup/test_copies.py`, `test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired`.
 
 **Cost:** A member that `--peers` leaves out must be replaced or removed in the copy.

@@ -15,7 +15,7 @@ The original then lacked acknowledged batches, and stopped publishing.
 
 The copy then counts the member as left behind, so its resume clears that address, and it never calls again. It does the same if it is told that it has been replaced.
 
-**Tests:** `tests/test_copies.py`, the two `test_a_copy_at_the_former_addresses_is_turned_away_*`.
+**Tests:** `tests/backup/test_copies.py`, the two `test_a_copy_at_the_former_addresses_is_turned_away_*`.
 
 **Cost:** A node that restarts at a new address waits up to 3 s. An old folder cannot take its seat back at an address that the member has left: use `--replace`.
 

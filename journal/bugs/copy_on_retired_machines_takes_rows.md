@@ -10,4 +10,4 @@
 
 **Cost:** After folders of an earlier, smaller membership are put back, a sender goes on only if those have most of its machines and URLs.
 
-**Test:** `test_a_copy_on_retired_machines_gets_no_rows` in `tests/test_trials.py`
+**Test:** `test_a_copy_on_retired_machines_gets_no_rows` in `tests/backup/test_trials.py`

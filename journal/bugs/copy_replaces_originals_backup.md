@@ -10,4 +10,4 @@
 
 **Cost:** The manifest has format 2. A cluster that was moved, or put back to before its last backup, needs `--take-over` once.
 
-**Test:** `test_a_copy_does_not_replace_its_originals_backup` in `tests/test_lineage.py`, and `test_a_resume_keeps_the_backups_that_it_has_all_of`
+**Test:** `test_a_copy_does_not_replace_its_originals_backup` in `tests/backup/test_lineage.py`, and `test_a_resume_keeps_the_backups_that_it_has_all_of`

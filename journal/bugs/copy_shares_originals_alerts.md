@@ -12,4 +12,4 @@
 
 **Cost:** After a move, a forwarder with no state uses a new name. A forwarder that is turned to a copy with the original's state keeps the old one. Below protocol level 7 no branch is noted.
 
-**Tests:** `test_a_copys_events_can_be_told_from_its_originals` and, for the opposite error, `test_a_forwarder_that_moves_with_its_cluster_keeps_the_name`, in `tests/test_lineage.py`
+**Tests:** `test_a_copys_events_can_be_told_from_its_originals` and, for the opposite error, `test_a_forwarder_that_moves_with_its_cluster_keeps_the_name`, in `tests/backup/test_lineage.py`

@@ -10,4 +10,4 @@
 
 **Cost:** The group's name changes at each resume, which matters to a broker's access rules and to graphs of the lag. The offsets are in the cluster, and stay.
 
-**Test:** `test_a_copy_and_its_original_each_read_a_whole_topic` in `tests/test_lineage.py`
+**Test:** `test_a_copy_and_its_original_each_read_a_whole_topic` in `tests/backup/test_lineage.py`

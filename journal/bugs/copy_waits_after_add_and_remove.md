@@ -8,6 +8,6 @@
 
 **Fix:** `up` tells its nodes that a place in its list is always the id.
 
-**Test:** `tests/test_copies.py`, `test_up_resumes_a_copy_whose_cluster_gained_one_node_and_lost_another`.
+**Test:** `tests/backup/test_copies.py`, `test_up_resumes_a_copy_whose_cluster_gained_one_node_and_lost_another`.
 
 **Cost:** None.

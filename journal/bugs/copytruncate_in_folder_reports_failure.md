@@ -8,6 +8,6 @@
 
 **Fix:** It inherits the header. See [Rotation](../rotation.md).
 
-**Test:** `tests/test_ingest_rotation.py`, `test_logrotate_and_a_buffered_writer`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_logrotate_and_a_buffered_writer`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** The earlier file gets the rest of its line. See [Rotation](../rotation.md).
 
-**Test:** `tests/test_ingest_rotation.py`, `test_logrotate_and_a_buffered_writer`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_logrotate_and_a_buffered_writer`.
 
 **Cost:** None.

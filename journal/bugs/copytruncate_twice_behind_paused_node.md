@@ -8,6 +8,6 @@
 
 **Fix:** Each copy is a file of its own. See [Rotation](../rotation.md).
 
-**Test:** `tests/test_ingest_rotation.py`, `test_logs_are_begun_and_rotated_while_the_cluster_is_away`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_logs_are_begun_and_rotated_while_the_cluster_is_away`.
 
 **Cost:** A copy is read from its start.

@@ -8,6 +8,6 @@
 
 **Fix:** Each new file that is named as rotated from the log is sent. See [Rotation](../rotation.md).
 
-**Test:** `tests/test_ingest_rotation.py`, `test_a_log_is_filled_and_truncated_between_two_looks`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_a_log_is_filled_and_truncated_between_two_looks`.
 
 **Cost:** None.

@@ -9,4 +9,4 @@
 **Fix:** A node whose control log is empty asks for its id at every start. If the cluster still lists the address that
 it gave before, it replaces that member.
 
-**Test:** `tests/test_joining.py`, `test_false_starts_leave_nothing_behind`.
+**Test:** `tests/operations/test_joining.py`, `test_false_starts_leave_nothing_behind`.

@@ -9,6 +9,6 @@
 **Fix:** A worker with no backup waits for that write before the version is published. The file is not synced, so a
 power loss can still rename a component.
 
-**Test:** `tests/test_components.py`, `test_a_new_component_keeps_its_id_through_a_crash_of_the_only_node`.
+**Test:** `tests/model/test_components.py`, `test_a_new_component_keeps_its_id_through_a_crash_of_the_only_node`.
 
 **Cost:** On one node, each version waits for its rows to reach the page cache.

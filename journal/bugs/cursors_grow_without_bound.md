@@ -16,5 +16,5 @@ That node now takes 100,000 logs. With a disk of 300 MB it gave 429 at 30,400, w
 - A snapshot is one string as it is made, kept, sent and read. With 80,000 random cursors the slowest batch took 0.9 s, and the node's peak was 79.5 of its 80 MB, since pages are mapped faster than they are trimmed. Pages would have to become objects that a snapshot only names.
 - The index still grows, so a node fills about fifteen times later than before, by its price.
 
-**Tests.** `tests/test_cursor_memory.py`, whose short case was refused at log 10,666 without the fix. `test_cursors_do_not_fill_a_node` takes two minutes, and so needs `--issues-at-scale`. It failed once, for a cause that was not recorded, before writing a map trimmed as it went, and passed twice since.
+**Tests.** `tests/ingest/test_cursor_memory.py`, whose short case was refused at log 10,666 without the fix. `test_cursors_do_not_fill_a_node` takes two minutes, and so needs `--issues-at-scale`. It failed once, for a cause that was not recorded, before writing a map trimmed as it went, and passed twice since.
 `test_new_cursors_cost_the_same_however_many_are_kept` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix:** Such a line is never a row. See [Unfinished lines](../unfinished-lines.md).
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_cut_gzip_gives_only_its_whole_lines`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_cut_gzip_gives_only_its_whole_lines`.
 
 **Cost:** None.

@@ -9,6 +9,6 @@
 **Fix:** Such a line is left ([Unfinished lines](../unfinished-lines.md)). If one was sent, the matcher also tries the cut
 forms of the rows that are left out.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_row_of_another_kind_that_was_sent_cut_does_not_block_its_log`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_row_of_another_kind_that_was_sent_cut_does_not_block_its_log`.
 
 **Cost:** None.

@@ -10,4 +10,4 @@
 
 **Cost:** The partitions move only after a request has used up its 20 s. An outage of the cluster causes two rebalances.
 
-**Test:** `test_a_consumer_that_cannot_reach_the_cluster_leaves_its_partitions_until_it_can` in `tests/test_kafka_gaps.py`.
+**Test:** `test_a_consumer_that_cannot_reach_the_cluster_leaves_its_partitions_until_it_can` in `tests/kafka/test_kafka_gaps.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** `Input::test_gzip` reads the file to its end first. Gzip data from a pipe is still sent as it comes.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_damaged_gzip_gives_nothing`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_damaged_gzip_gives_nothing`.
 
 **Cost:** Each gzip file is unpacked twice.

@@ -10,4 +10,4 @@
 
 **Cost:** A true join counts such a file twice if it is named as a rotation of the same log and was written before that file. The file must have under 8 flows, all of one second.
 
-**Test:** `test_a_dated_log_ends_with_all_that_the_next_has` in `tests/test_ingest_chance.py`.
+**Test:** `test_a_dated_log_ends_with_all_that_the_next_has` in `tests/ingest/test_ingest_chance.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** It is now: the number of modes, and then a line of sizes, which no row can be.
 
-**Test:** `test_a_tensors_header_does_not_end_the_last_value_of_the_day_before` in `tests/test_ingest_watching.py`.
+**Test:** `test_a_tensors_header_does_not_end_the_last_value_of_the_day_before` in `tests/ingest/test_ingest_watching.py`.

@@ -10,4 +10,4 @@
 
 **Test:** `test_a_request_far_below_its_reply_gives_the_direction` in `tests/known_issues/test_unread_fields.py` is expected to fail.
 
-**Fixed in 0.8.0.** Such a flow [waits](../unsure-rows.md#waiting) through up to 2^20 rows. The test has moved to `tests/test_exporter_records.py`, and passes.
+**Fixed in 0.8.0.** Such a flow [waits](../unsure-rows.md#waiting) through up to 2^20 rows. The test has moved to `tests/exporters/test_exporter_records.py`, and passes.

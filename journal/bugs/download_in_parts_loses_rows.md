@@ -13,4 +13,4 @@ A power loss leaves holes too, which a writer never fills, and to wait for those
 
 **How it ended.** Right. A file whose first zeros have been filled is read again. The rows behind them are then a known log inside it ([the cursor](../cursor.md)).
 
-**Tests:** `test_a_download_in_parts_waits_for_its_last` and `test_a_follower_sends_the_first_part_of_a_download_however_late_it_comes` in `tests/test_ingest_watching.py`.
+**Tests:** `test_a_download_in_parts_waits_for_its_last` and `test_a_follower_sends_the_first_part_of_a_download_however_late_it_comes` in `tests/ingest/test_ingest_watching.py`.

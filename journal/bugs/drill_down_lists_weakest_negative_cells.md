@@ -8,6 +8,6 @@
 
 **Fix:** They are chosen by its magnitude. `cell_store_test.cc` expected the signed order, and now expects this one.
 
-**Test:** `tests/test_components.py`, `test_the_strongest_cells_of_a_negative_component_come_first`.
+**Test:** `tests/model/test_components.py`, `test_the_strongest_cells_of_a_negative_component_come_first`.
 
 **Cost:** None.

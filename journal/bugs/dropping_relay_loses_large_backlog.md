@@ -30,4 +30,4 @@
 
 **On the way:** `test_a_syslog_server_that_confirms_nothing_gets_every_event[resets]` failed once, and its log's times showed a third connection that was closed, not held. By the code, the wait for a trial's end was rounded down to a millisecond, so a quick reset could come before that end and not be counted. It is now rounded up.
 
-**Test:** `test_a_relay_that_drops_a_large_backlog_loses_none_of_it` in `tests/test_delivery.py`
+**Test:** `test_a_relay_that_drops_a_large_backlog_loses_none_of_it` in `tests/alerts/test_delivery.py`

@@ -8,6 +8,6 @@
 
 **Fix:** A dry run ends at SIGPIPE, and any other failed write fails the file.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_dry_run_notices_that_its_output_is_lost`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_dry_run_notices_that_its_output_is_lost`.
 
 **Cost:** None.

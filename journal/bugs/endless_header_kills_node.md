@@ -8,5 +8,5 @@
 
 **Fix:** `Message::parse` adds up what the header has used. Fields are limited to 256, trailers included.
 
-**Test:** `tests/test_guards.py`, `test_a_header_is_limited_wherever_the_reads_end` and
+**Test:** `tests/access/test_guards.py`, `test_a_header_is_limited_wherever_the_reads_end` and
 `test_the_fields_of_a_header_and_of_a_trailer_are_limited`.

@@ -9,4 +9,4 @@
 **Fix:** More marks, each a member of such a record. Zeek's names for the ends cannot be the mark, since people use them
 in tables of their own.
 
-**Test:** `tests/test_exporters.py`, "records that belong to no connection".
+**Test:** `tests/exporters/test_exporters.py`, "records that belong to no connection".

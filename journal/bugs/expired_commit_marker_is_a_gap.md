@@ -10,4 +10,4 @@
 
 **Cost:** An empty batch when a marker comes by itself.
 
-**Test:** `test_a_marker_that_has_expired_is_no_gap` in `tests/test_kafka_gaps.py`.
+**Test:** `test_a_marker_that_has_expired_is_no_gap` in `tests/kafka/test_kafka_gaps.py`.

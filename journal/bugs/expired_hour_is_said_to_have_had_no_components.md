@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_all_must_agree_to_shorten_it_and_one_can_lengthen_it` in `tests/test_history.py`.
+**Test:** `test_all_must_agree_to_shorten_it_and_one_can_lengthen_it` in `tests/storage/test_history.py`.

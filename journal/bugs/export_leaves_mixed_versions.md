@@ -9,4 +9,4 @@
 **Fix:** It removes all files of an earlier export. In a folder with no `version.json` it removes nothing, since a
 `src.csv` there is the user's own.
 
-**Test:** `tests/test_clients.py`, `test_an_export_replaces_all_of_an_earlier_one_and_nothing_else`.
+**Test:** `tests/api/test_clients.py`, `test_an_export_replaces_all_of_an_earlier_one_and_nothing_else`.

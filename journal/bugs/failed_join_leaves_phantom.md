@@ -8,4 +8,4 @@
 
 **Fix:** It tries both ports first.
 
-**Test:** `tests/test_joining.py`, `test_false_starts_leave_nothing_behind`.
+**Test:** `tests/operations/test_joining.py`, `test_false_starts_leave_nothing_behind`.

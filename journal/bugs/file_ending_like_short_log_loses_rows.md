@@ -10,4 +10,4 @@
 
 **Cost:** A true join of that kind fails, though it stores the right rows. Three tests that expected exit 0 for those bytes now expect the failure.
 
-**Test:** `test_a_new_log_ends_with_all_of_a_short_one` in `tests/test_ingest_short_logs.py`.
+**Test:** `test_a_new_log_ends_with_all_of_a_short_one` in `tests/ingest/test_ingest_short_logs.py`.

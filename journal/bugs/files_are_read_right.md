@@ -2,7 +2,7 @@
 
 **Found by:** a model testing files as people bring them. It made 19 inputs, most of which lost or misread rows with exit 0.
 
-**Test:** `tests/test_exporters.py`. 33 of its first 37 cases fail on 0.4.0, and the other four guard against going too far.
+**Test:** `tests/exporters/test_exporters.py`. 33 of its first 37 cases fail on 0.4.0, and the other four guard against going too far.
 
 | Input | Cause | Fix |
 |---|---|---|

@@ -10,6 +10,6 @@
 
 **Cost:** A filtered page with a growth or an end walks the kept events back to that finding's opening. It was not timed. If the opening is forgotten, the finding may open a second time.
 
-**Test:** `test_a_finding_that_passes_through_a_filter_opens_and_ends` in `tests/test_delivery.py`
+**Test:** `test_a_finding_that_passes_through_a_filter_opens_and_ends` in `tests/alerts/test_delivery.py`
 
 **What failed:** The node first changed the event's type itself. A test of 0.6.0 showed that programs rely on `grew` there, so only the forwarder changes it.

@@ -10,4 +10,4 @@
 
 **Cost:** That of [the opening](filter_misses_finding_that_grows_into_it.md). A bookmark grows by an id for each open finding, and a long one is written less often than once an event.
 
-**Test:** `test_a_finding_that_passes_through_a_filter_opens_and_ends` and `test_an_end_is_delivered_although_the_opening_that_passed_is_forgotten` in `tests/test_delivery.py`
+**Test:** `test_a_finding_that_passes_through_a_filter_opens_and_ends` and `test_an_end_is_delivered_although_the_opening_that_passed_is_forgotten` in `tests/alerts/test_delivery.py`

@@ -8,4 +8,4 @@
 
 **Fix:** They give it.
 
-**Test:** `tests/test_finding_rules.py`.
+**Test:** `tests/findings/test_finding_rules.py`.

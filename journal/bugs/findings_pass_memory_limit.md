@@ -18,7 +18,7 @@ Fixed. Found by a model testing upgrades. Twenty thousand growing scans took a n
 
   So a long worm can still pass the limit by a little. What the root gathers in a survey has no price, which is the likely cause: see `memory_outside_the_budgets`.
 - **Cost.** Small clusters with many findings or cursors refuse sooner, and keep fewer events. Compressing makes one more copy.
-- **Tests.** `tests/test_ledger_memory.py`, whose two tests fail without the fix.
+- **Tests.** `tests/memory/test_ledger_memory.py`, whose two tests fail without the fix.
 
 ## The second fix
 

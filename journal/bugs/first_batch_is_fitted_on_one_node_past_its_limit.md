@@ -10,4 +10,4 @@ node reached 595 of 500 MB in a run that stopped at 494,000 cells, and about 300
 **Fix:** It is gathered only if nine copies of its rows and 200 bytes a cell fit 40% of the root's limit. The same batch then took each node to 146 MB.
 A small tensor that stays spread pays for the collective steps of its refreshes. While a member may run 0.4.0, the old rule holds.
 
-**Test:** `test_a_young_tensor_is_not_gathered_on_a_node_that_cannot_hold_it` in `tests/test_shared_room.py`.
+**Test:** `test_a_young_tensor_is_not_gathered_on_a_node_that_cannot_hold_it` in `tests/memory/test_shared_room.py`.

@@ -10,4 +10,4 @@
 
 **What cannot be told:** an unanswered call equals a reply whose request took another route, and equal starts show nothing. There, and for a long answer above its request, the lower port is the server's.
 
-**Test:** `test_a_call_with_no_flags_is_told_by_its_prompt_answer` in `tests/test_exporter_records.py`.
+**Test:** `test_a_call_with_no_flags_is_told_by_its_prompt_answer` in `tests/exporters/test_exporter_records.py`.

@@ -10,4 +10,4 @@
 [restores.md](../restores.md).
 
 **Test:** `Storage.TheTrueFolderCountsAgainUnlessAnotherWasWelcomed`, `test_folders_that_are_put_back_count_again` in
-`tests/test_backup.py`.
+`tests/backup/test_backup.py`.

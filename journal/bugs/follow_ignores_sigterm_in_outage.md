@@ -9,6 +9,6 @@
 **Fix:** The main thread ends the process 5 s after it, and names the files that are behind. Passing a flag to the retries
 would not end a read from a hung node.
 
-**Test:** `tests/test_ingest_rotation.py`, `test_a_follower_waits_for_a_cluster_at_its_start_and_ends_at_a_signal`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_a_follower_waits_for_a_cluster_at_its_start_and_ends_at_a_signal`.
 
 **Cost:** None.

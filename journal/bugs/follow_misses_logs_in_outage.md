@@ -8,6 +8,6 @@
 
 **Fix:** The watcher has a thread of its own. See [Rotation](../rotation.md).
 
-**Test:** `tests/test_ingest_rotation.py`, `test_logs_are_begun_and_rotated_while_the_cluster_is_away`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_logs_are_begun_and_rotated_while_the_cluster_is_away`.
 
 **Cost:** Deleted logs hold their disk space until they are sent.

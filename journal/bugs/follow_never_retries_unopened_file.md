@@ -9,6 +9,6 @@
 **Fix:** It is opened when it is listed, and a failure to open or read is tried again at each look. See
 [Rotation](../rotation.md).
 
-**Test:** `tests/test_ingest_rotation.py`, `test_a_file_is_renamed_while_it_waits_for_its_turn`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_a_file_is_renamed_while_it_waits_for_its_turn`.
 
 **Cost:** None.

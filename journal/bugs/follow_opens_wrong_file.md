@@ -8,6 +8,6 @@
 
 **Fix:** A file is opened when it is listed. See [Rotation](../rotation.md).
 
-**Test:** `tests/test_ingest_rotation.py`, `test_a_file_is_renamed_while_it_waits_for_its_turn`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_a_file_is_renamed_while_it_waits_for_its_turn`.
 
 **Cost:** A descriptor for each file, up to half of the limit.

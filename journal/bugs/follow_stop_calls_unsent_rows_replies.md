@@ -9,6 +9,6 @@
 **Fix:** They are counted as left for a later run. Those of a file that was rotated away are sent first, or the exit code is
 1.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_stopped_follower_does_not_call_waiting_flows_replies`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_stopped_follower_does_not_call_waiting_flows_replies`.
 
 **Cost:** None.

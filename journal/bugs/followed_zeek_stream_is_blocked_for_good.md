@@ -8,7 +8,7 @@
 
 **Fix:** Bare rows at the start wait until the log has 16 rows, a row as Zeek writes it, or is finished. They wait in the queue of one-way flows.
 
-**Test:** `test_a_bare_row_of_zeek_waits_for_those_that_tell` in `tests/test_ingest_readings.py`.
+**Test:** `test_a_bare_row_of_zeek_waits_for_those_that_tell` in `tests/ingest/test_ingest_readings.py`.
 
 **Cost:** The first 15 rows of a stream that was cut down come late.
 
@@ -25,4 +25,4 @@ To refuse it would fail every quiet hour of a site that cuts its logs down, and 
 
 **How it ended:** those two histories have the same bytes and different right answers, so this is no longer listed as a bug. The row is a connection, and
 [the manual](../../docs/exporters.md#where-the-bytes-do-not-tell) says so. Since a log is known by its bytes, a later reading that differs cannot block it.
-`BareRowsOfZeekWaitForThoseThatTell` in `src/tools/parsers/reader_test.cc` holds the waiting, and `tests/test_exporters.py` the reading.
+`BareRowsOfZeekWaitForThoseThatTell` in `src/tools/parsers/reader_test.cc` holds the waiting, and `tests/exporters/test_exporters.py` the reading.

@@ -9,6 +9,6 @@
 **Fix:** After a pause or a failed attempt, the sender asks whether the batch before is still there, and matches the log
 again if not. A gap that is there already stops the log, with the cause.
 
-**Test:** `tests/test_ingest_rotation.py`, `test_a_backup_is_restored_under_a_follower`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_a_backup_is_restored_under_a_follower`.
 
 **Cost:** One small request for each look that brings rows.

@@ -12,7 +12,7 @@ of them, or if the client's has left its newest behind, as a copy leaves [its
 original's](ingest_into_copy_goes_to_original.md). A resume or a restore keeps the older ids, so a follower goes on
 through those. The client never turns to another cluster: it warns, and waits for its own.
 
-**Test:** `tests/test_other_cluster.py`.
+**Test:** `tests/backup/test_other_cluster.py`.
 
 **Cost:** After a new founding, followers must be started again. So they must after 48 resumes in their lifetime, when
 no id is shared any more.

@@ -8,4 +8,4 @@
 
 **Fix:** With `--follow`, the patience for a pipe has no end.
 
-**Test:** `test_a_follower_of_a_pipe_waits_past_its_patience` in `tests/test_ingest_following.py`.
+**Test:** `test_a_follower_of_a_pipe_waits_past_its_patience` in `tests/ingest/test_ingest_following.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** Each pass that has a rotated file to send tells the matcher how the last file of that log begins, and the next one if rows are held.
 
-**Test:** `test_a_follower_sends_the_end_of_a_log_that_has_the_next_ones_first_flows` in `tests/test_ingest_rotation.py`.
+**Test:** `test_a_follower_sends_the_end_of_a_log_that_has_the_next_ones_first_flows` in `tests/ingest/test_ingest_rotation.py`.

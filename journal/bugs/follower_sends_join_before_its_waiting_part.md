@@ -15,4 +15,4 @@ Of 300 random folders with a join and a waiting log, 120 had a row stored twice 
 
 **Still open:** Fewer flows of one second may be chance, and [are sent again](join_that_ends_with_short_live_log_counts_twice.md).
 
-**Test:** `test_a_follower_sends_a_waiting_part_before_its_join` and its neighbours in `tests/test_ingest_joins.py`.
+**Test:** `test_a_follower_sends_a_waiting_part_before_its_join` and its neighbours in `tests/ingest/test_ingest_joins.py`.

@@ -15,4 +15,4 @@ Another saw the follower of a pipe end at a restore, and drop the rows that came
 
 **Cost:** Up to 16 small requests whenever a log of many parts grows.
 
-**Test:** `test_a_follower_sends_every_part_that_a_restore_lost` in `tests/test_ingest_rotation.py`.
+**Test:** `test_a_follower_sends_every_part_that_a_restore_lost` in `tests/ingest/test_ingest_rotation.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** Before each handshake, a CA file that has changed is read again. While it is missing or unreadable, the authorities that it last held stay in force.
 
-**Test:** `test_a_follower_takes_a_new_authority` in `tests/test_access.py`.
+**Test:** `test_a_follower_takes_a_new_authority` in `tests/access/test_access.py`.

@@ -26,4 +26,4 @@ A segment that does not fit, is large, or is acknowledged takes eight off the sc
 | To one port of many hosts from changing ports: RSTs, several packets each, or no counts | A sweep | A client that closes or polls, where the answers take another route | Unsure |
 | The same with one packet of data each, and nothing else from that host | A sweep | Heartbeats of connections that began out of sight | They count, or a sweep could hide |
 
-**Test:** `tests/test_unsure_rows.py`.
+**Test:** `tests/exporters/test_unsure_rows.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** Two receivers may get one stand-in under different ids. Keeping each finding's latest opening in the ledger would avoid that, but change a stored format, and not help with what 0.6.0 stored.
 
-**Test:** `test_a_forgotten_reopening_comes_under_an_id_of_its_own` in `tests/test_delivery.py`
+**Test:** `test_a_forgotten_reopening_comes_under_an_id_of_its_own` in `tests/alerts/test_delivery.py`

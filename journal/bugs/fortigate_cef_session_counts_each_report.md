@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** "fortigate's cef" in `tests/test_syslog.py`.
+**Test:** "fortigate's cef" in `tests/exporters/test_syslog.py`.

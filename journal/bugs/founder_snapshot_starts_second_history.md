@@ -10,6 +10,6 @@
 seen](../unseen-rollbacks.md).
 
 **Test:** `src/consensus/rollback_test.cc`, `AFounderFromWhenItWasAloneNeverLeadsByItself`, and
-`tests/test_second_history.py`, `test_a_founder_that_returns_from_when_it_was_alone_waits_and_remembers_who_called`.
+`tests/failures/test_second_history.py`, `test_a_founder_that_returns_from_when_it_was_alone_waits_and_remembers_who_called`.
 
 **Cost:** A cluster of one waits for `tidecp resume` after a reboot.

@@ -8,6 +8,6 @@
 
 **Fix:** [How a pin is kept](../keeping-pins.md). Those files are now only a cache.
 
-**Test:** `tests/test_versions.py`, `test_a_pin_with_no_room_is_refused_and_the_others_stay`.
+**Test:** `tests/api/test_versions.py`, `test_a_pin_with_no_room_is_refused_and_the_others_stay`.
 
 **Cost:** A pin may get 429 for room, and pins can fill a disk so that batches do.

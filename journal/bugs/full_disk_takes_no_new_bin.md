@@ -10,6 +10,6 @@ window.
 **Fix:** Such a stripe is written as a checkpoint is, into the headroom. The reserve's bytes are bounded, so that the
 checkpoint which frees the disk still fits.
 
-**Test:** `test_a_full_disk_takes_a_batch_of_each_new_bin` in `tests/test_publishing.py`.
+**Test:** `test_a_full_disk_takes_a_batch_of_each_new_bin` in `tests/model/test_publishing.py`.
 
 **Cost:** A batch of over 8 MiB, encoded, may still be refused.

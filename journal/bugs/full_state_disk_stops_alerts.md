@@ -10,4 +10,4 @@
 
 **Cost:** A restart before there is room repeats events.
 
-**Test:** `test_a_state_folder_without_room_holds_up_no_event` in `tests/test_delivery.py`. It limits the size of files, which needs no root.
+**Test:** `test_a_state_folder_without_room_holds_up_no_event` in `tests/alerts/test_delivery.py`. It limits the size of files, which needs no root.

@@ -10,6 +10,6 @@
 
 **Cost:** One empty batch a partition. On a topic that 0.6.0 has read, a partition with no cursor that begins above 0 is reported once, although its deleted messages may have held no flow.
 
-**Test:** `test_a_partition_that_never_gave_a_message_has_gaps_too` in `tests/test_kafka_gaps.py`.
+**Test:** `test_a_partition_that_never_gave_a_message_has_gaps_too` in `tests/kafka/test_kafka_gaps.py`.
 
 **Not built:** to report any partition that begins above 0 while another has a cursor. At a first start, the quicker partition's cursor would make a gap of the other's ordinary retention.

@@ -9,6 +9,6 @@ with another node down the majority answered 503.
 
 **Fix:** While the cluster speaks protocol 4, a node gives its witness that name, unless it is taken.
 
-**Test:** `test_a_witness_is_where_the_last_release_looks_until_that_cannot_return` in `tests/test_previous_protocol.py`.
+**Test:** `test_a_witness_is_where_the_last_release_looks_until_that_cannot_return` in `tests/upgrade/test_previous_protocol.py`.
 
 **Cost:** Until the upgrade ends, containers with one path should not share a witness folder, as under 0.4.0.

@@ -8,6 +8,6 @@
 
 **Fix:** A time from 2001 to 2106 is never doubted, nor one that is not the line's first field. Any other is doubted only beside a second time in that range.
 
-**Test:** The tables with no header in `test_a_log_is_read_rightly`, in `tests/test_exporters.py`.
+**Test:** The tables with no header in `test_a_log_is_read_rightly`, in `tests/exporters/test_exporters.py`.
 
 **What cannot be told:** A first row that begins with the time 0 is the same bytes as a cut one, and is reported as broken. Milliseconds that lost three digits may fall in the range, and pass.

@@ -8,4 +8,4 @@
 
 **Fix:** A packed file is closed only once its log has a later file, or when descriptors are short.
 
-**Test:** `test_a_packed_live_log_is_followed_out_of_the_folder` in `tests/test_ingest_watching.py`.
+**Test:** `test_a_packed_live_log_is_followed_out_of_the_folder` in `tests/ingest/test_ingest_watching.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** Small nodes write more and smaller packs, which a query must sum until they are merged. Just after 1.2 million such rows, a node of 500 MB had peaked at 65 MB against 165, and counted them in 33 s against 4 (one run each, on a busy machine).
 
-**Test:** `test_late_rows_of_many_hosts_are_folded_within_the_memory_limit` in `tests/test_history_room.py`.
+**Test:** `test_late_rows_of_many_hosts_are_folded_within_the_memory_limit` in `tests/storage/test_history_room.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** A finding keeps all its hosts, as packed ranges.
 
-**Test:** `tests/test_finding_rules.py`, which compares every finding with `tests/finding_rules.py` on one node and on three.
+**Test:** `tests/findings/test_finding_rules.py`, which compares every finding with `tests/finding_rules.py` on one node and on three.
 
 [Counting findings by the rules](../exact-findings.md) has the reasoning and the cost.

@@ -12,7 +12,7 @@ recovered cells differ".
 taken one back. Only then are the count and the sum of squares enough. This needs nothing from the ledger, so a folder
 that is stuck already goes on.
 
-**Test:** `test_a_cell_whose_sum_has_rounded_is_recovered` in `tests/test_publishing.py`, and
+**Test:** `test_a_cell_whose_sum_has_rounded_is_recovered` in `tests/model/test_publishing.py`, and
 `Recovery.OnlyAHugeCellOrHugeNegativeCountsExcuseTheDigest`.
 
 **Cost:** One pass over the cells, in a recovery whose digests differ.

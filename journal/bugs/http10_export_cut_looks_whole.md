@@ -11,4 +11,4 @@ process's connections in good order.
 reset. A reply of one piece has a `Content-Length`. A length for all would need a whole pass before the first byte,
 which takes longer than a proxy waits at full size.
 
-**Test:** `tests/test_guards.py`, `test_a_factor_over_http_1_0_is_whole_or_visibly_cut`.
+**Test:** `tests/access/test_guards.py`, `test_a_factor_over_http_1_0_is_whole_or_visibly_cut`.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_a_200_counts_although_tls_then_breaks_off` in `tests/test_delivery.py`
+**Test:** `test_a_200_counts_although_tls_then_breaks_off` in `tests/alerts/test_delivery.py`

@@ -8,4 +8,4 @@
 
 If the logs are sent side by side, each log's first report still counts.
 
-**Test:** `tests/test_unsure_rows.py`.
+**Test:** `tests/exporters/test_unsure_rows.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** Once the stream has stopped, a model that is not exact gets a full refresh (`RefreshSchedule::is_owed`).
 
-**Test:** `tests/test_idle.py`.
+**Test:** `tests/model/test_idle.py`.
 
 **Cost:** An idle cluster may publish one more version, 2 s or more after the last batch.

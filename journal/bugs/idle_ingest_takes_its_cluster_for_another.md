@@ -8,4 +8,4 @@
 
 **Fix:** A copy [is a trial](../trials.md), so the list of former members is gone.
 
-**Test:** `test_an_idle_follower_knows_its_cluster_after_changes_that_were_not_counted` in `tests/test_trials.py`
+**Test:** `test_an_idle_follower_knows_its_cluster_after_changes_that_were_not_counted` in `tests/backup/test_trials.py`

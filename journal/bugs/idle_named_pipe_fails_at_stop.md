@@ -8,4 +8,4 @@
 
 **Fix:** The pipe is opened without blocking, and [stays open](named_pipe_loses_next_writers_rows.md).
 
-**Test:** `test_a_follower_with_no_writer_stops_with_success` in `tests/test_ingest_pipes.py`.
+**Test:** `test_a_follower_with_no_writer_stops_with_success` in `tests/ingest/test_ingest_pipes.py`.

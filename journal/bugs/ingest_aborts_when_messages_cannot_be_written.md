@@ -8,6 +8,6 @@
 
 **Fix:** Messages are written without a check, and sending goes on.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_sending_goes_on_when_messages_cannot_be_written`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_sending_goes_on_when_messages_cannot_be_written`.
 
 **Cost:** None.

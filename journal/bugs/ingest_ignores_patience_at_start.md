@@ -8,6 +8,6 @@
 
 **Fix:** It has `--patience`, and a follower waits for ever. The files are held meanwhile.
 
-**Test:** `tests/test_ingest_rotation.py`, `test_a_follower_waits_for_a_cluster_at_its_start_and_ends_at_a_signal`.
+**Test:** `tests/ingest/test_ingest_rotation.py`, `test_a_follower_waits_for_a_cluster_at_its_start_and_ends_at_a_signal`.
 
 **Cost:** A wrong URL is waited for too, with a note after 10 s.

@@ -8,4 +8,4 @@
 
 **Fix:** The same two rules. Both rows are reported as broken.
 
-**Test:** `tests/test_exporters.py`, `test_stray_quotes_hide_no_row`.
+**Test:** `tests/exporters/test_exporters.py`, `test_stray_quotes_hide_no_row`.

@@ -10,7 +10,7 @@ answered.
 **Fix:** The node stores the caller in its folder until it has caught up, and `init` then gets 409. A long canvass asks
 everybody again once a timeout.
 
-**Test:** `tests/test_second_history.py`, `test_init_fails_for_good_once_a_member_has_called_an_emptied_founder`.
+**Test:** `tests/failures/test_second_history.py`, `test_init_fails_for_good_once_a_member_has_called_an_emptied_founder`.
 
 **Cost:** To found a new cluster there, the old members must be stopped and the folders emptied again.
 

@@ -12,4 +12,4 @@ Found by a model reading [sites.md](../sites.md). **Fixed: sites no longer merge
 - **By /48.** That is the usual size of a site's network, and its known-good entry did nothing for these hosts. Listing the hashes of its 65,536 subnets would take 2 MB for each entry, and excuse one stranger in 16,384. Before the layout was released, it became a hash of the /48 in 18 bits, the subnet's own 16, and 28 for the host. A /48 to a /64 is now one range, which has one stranger in 262,144. Two hosts of one subnet share a key 16 times as often as before, and a /96 to a /99 is no longer a range.
 - **During an upgrade** a batch with such a host gets 503, since older nodes would misread its key, and to store it with no site is this bug. A resend of a batch that 0.7.0 had stored got 409 after the upgrade, with the advice to use a new `seq`, since its keys had changed. A resend is now compared in both forms.
 - **Cost.** A site whose subnets all lie in unrelated, properly drawn /48s gets 61,439 of them, from 65,535.
-- **Tests.** The two of floods in `tests/test_sites.py`, and `SitesTest.KeepTheHostsOfFurtherSubnetsApart`.
+- **Tests.** The two of floods in `tests/access/test_sites.py`, and `SitesTest.KeepTheHostsOfFurtherSubnetsApart`.

@@ -8,6 +8,6 @@
 
 **Fix:** The rule is gone. A time with an unsigned exponent is exact, as in 0.4.0. Spreadsheets, awk and printf sign theirs, and `1.77E+09` is still refused.
 
-**Test:** `ReadsATimeAlikeWhateverRowsAreAroundIt` in `src/flows/batch_test.cc`, and "a round time, first and after a quiet day" in `tests/test_exporters.py`.
+**Test:** `ReadsATimeAlikeWhateverRowsAreAroundIt` in `src/flows/batch_test.cc`, and "a round time, first and after a quiet day" in `tests/exporters/test_exporters.py`.
 
 **Cost:** A time that was rounded to `1.77E9` [passes](rows_that_read_two_ways.md).

@@ -8,4 +8,4 @@
 
 **Fix:** A node whose control log is empty asks for its id at every start.
 
-**Test:** `tests/test_joining.py`, `test_false_starts_leave_nothing_behind`.
+**Test:** `tests/operations/test_joining.py`, `test_false_starts_leave_nothing_behind`.

@@ -12,4 +12,4 @@
 
 **How it ended.** Right. A whole short log that follows the place where a sent one ended is a join ([the cursor](../cursor.md)).
 
-**Tests:** `test_a_short_log_is_joined_to_one_that_begins_alike` in `tests/test_ingest_chance.py`.
+**Tests:** `test_a_short_log_is_joined_to_one_that_begins_alike` in `tests/ingest/test_ingest_chance.py`.

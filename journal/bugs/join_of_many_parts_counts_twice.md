@@ -15,6 +15,6 @@ so the excerpt was gone when it was asked for.
 - Other readings were tried only at a log's second entry, and not at the first two of a later run. There the log passed for one that parts from
   the sent one, and its rest counted twice, with a note and exit 0. Random logs that 0.4.0 had sent showed that.
 
-**Test:** `test_a_rerun_of_a_join_of_many_parts_with_portless` and `test_portless_changes_the_rows_that_a_later_run_began_with` in `tests/test_ingest_matching.py`.
+**Test:** `test_a_rerun_of_a_join_of_many_parts_with_portless` and `test_portless_changes_the_rows_that_a_later_run_began_with` in `tests/ingest/test_ingest_matching.py`.
 
 **Cost:** While a doubt is settled, the lines that were read ahead may be in memory twice. An entry is 32 bytes larger.

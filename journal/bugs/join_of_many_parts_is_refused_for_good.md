@@ -9,4 +9,4 @@ so a part that began with another's cell and a different count was refused after
 
 **Fix:** [An entry holds its lines](join_of_many_parts_counts_twice.md).
 
-**Test:** `test_a_join_of_many_parts_of_which_some_begin_alike` in `tests/test_ingest_matching.py`.
+**Test:** `test_a_join_of_many_parts_of_which_some_begin_alike` in `tests/ingest/test_ingest_matching.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_a_log_that_went_on_since_0_5_0_and_begins_with_no_flow_is_found_in_a_join` in `tests/test_ingest_upgrade.py`.
+**Test:** `test_a_log_that_went_on_since_0_5_0_and_begins_with_no_flow_is_found_in_a_join` in `tests/ingest/test_ingest_upgrade.py`.

@@ -9,7 +9,7 @@ second.
 
 **Fix:** Both clients send a token only over TLS, and a node with credentials refuses an `http://` contact by name.
 
-**Test:** `tests/test_guards.py`, `test_no_token_is_sent_in_the_clear`, and `test_a_token_is_not_sent_in_the_clear` in
-`tests/test_python_client.py`.
+**Test:** `tests/access/test_guards.py`, `test_no_token_is_sent_in_the_clear`, and `test_a_token_is_not_sent_in_the_clear` in
+`tests/api/test_python_client.py`.
 
 **Cost:** A local proxy that adds TLS must now add the token too.

@@ -23,4 +23,4 @@ exit 0 would lose those three rows in silence.
 
 **How it ended.** Right, or refused for a log of one row. Whichever file is read first sends the short log's rows, under that log's cursor ([the cursor](../cursor.md)).
 
-**Tests:** the last three in `tests/test_ingest_joins.py`.
+**Tests:** the last three in `tests/ingest/test_ingest_joins.py`.

@@ -15,4 +15,4 @@ That is older than the rule above. A rotated log may also end with such flows by
 
 **How it ended.** Right, if the rows above the short log are a given file too. That shows the file to be a join, whatever its name ([the cursor](../cursor.md)). Without that file the bytes have [two readings](../cursor.md#bytes-with-two-readings).
 
-**Tests:** `test_a_join_is_named_as_rotated_from_its_short_part` in `tests/test_ingest_short_logs.py`.
+**Tests:** `test_a_join_is_named_as_rotated_from_its_short_part` in `tests/ingest/test_ingest_short_logs.py`.

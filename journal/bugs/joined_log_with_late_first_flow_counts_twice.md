@@ -8,6 +8,6 @@
 
 **Fix:** It goes on until the first entry.
 
-**Test:** `tests/test_ingest_matching.py`, `test_a_part_of_a_join_has_its_first_flow_late`.
+**Test:** `tests/ingest/test_ingest_matching.py`, `test_a_part_of_a_join_has_its_first_flow_late`.
 
 **Cost:** A file with no flow is read twice.

@@ -8,6 +8,6 @@
 
 **Fix:** Pairing starts over where a known log [is shown to begin](one_way_parts_are_refused_as_they_grow.md), as it does at a header.
 
-**Test:** `tests/test_ingest_matching.py`, `test_joined_one_way_logs_of_which_one_answers_the_other`.
+**Test:** `tests/ingest/test_ingest_matching.py`, `test_joined_one_way_logs_of_which_one_answers_the_other`.
 
 **Cost:** One more look-up for each row.

@@ -10,4 +10,4 @@ read the original's addresses from the log.
 **Fix:** A resume commits the new addresses and a new id, and a joiner uses no address from before that. See [A copy is
 another cluster](../copies.md).
 
-**Test:** `tests/test_copies.py`, `test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired`.
+**Test:** `tests/backup/test_copies.py`, `test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired`.

@@ -8,4 +8,4 @@
 
 **Fix:** An array's first object is also looked for without its comma, and the array keeps that producer. A producer of its own for the rest [lost rows](array_of_one_flow_swallows_its_repeats.md).
 
-**Test:** `test_an_array_grows_from_one_flow` in `tests/test_ingest_chance.py`.
+**Test:** `test_an_array_grows_from_one_flow` in `tests/ingest/test_ingest_chance.py`.

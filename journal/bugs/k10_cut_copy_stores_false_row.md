@@ -9,6 +9,6 @@
 **Fix:** The lines above it are the evidence. See [Unfinished lines](../unfinished-lines.md), also for what stays
 undecidable.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_the_last_line_of_a_cut_copy_is_left`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_the_last_line_of_a_cut_copy_is_left`.
 
 **Cost:** Some finished files have their last row left until a line end is added.

@@ -9,6 +9,6 @@
 **Fix:** They are left while the file may go on. A log that is closed between a reply and its request cannot be told from a
 finished one, and that reply still stands.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_flow_waits_for_its_opposite_while_its_log_is_open`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_flow_waits_for_its_opposite_while_its_log_is_open`.
 
 **Cost:** Up to 256 rows of an open log wait for a later run.

@@ -10,6 +10,6 @@
 a chain of its own, which a join finds; the join then adds the true first row beside the cut one. A chain that 0.4.0 went on
 with under the cut name is still not found.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_cut_first_line_does_not_hide_its_log_in_a_join`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_cut_first_line_does_not_hide_its_log_in_a_join`.
 
 **Cost:** None.

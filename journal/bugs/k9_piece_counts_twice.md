@@ -47,6 +47,6 @@ would still halve that allowance, and miss the tail of any log that has grown.
 
 **Fix:** [Landmarks](../landmarks.md) in the cursor, which expire with it and need no more producers.
 
-**Tests:** `src/tools/ingest/pieces_test.cc`, and `test_a_piece_of_a_sent_log_is_refused_beside_it` in `tests/test_ingest_once.py`.
+**Tests:** `src/tools/ingest/pieces_test.cc`, and `test_a_piece_of_a_sent_log_is_refused_beside_it` in `tests/ingest/test_ingest_once.py`.
 
 **A limit:** a piece that holds no landmark. To know any five rows of a log, the cluster needs some bits for every fifth row, and no cursor of a fixed size has them. A small file that lies within a sent log's time cannot be refused either, since every second device's log does. `test_a_small_piece_is_not_sent_again` in `tests/known_issues/test_ambiguous_rows.py` is expected to fail. To store every such file as unsure would hide each second device from the findings.

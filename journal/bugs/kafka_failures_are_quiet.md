@@ -25,4 +25,4 @@ sfacctd gives every sample a `timestamp_start` of zero, which is why the manual'
 
 **Not tested:** a real broker, since neither Debian nor conda-forge had one. The tests' own broker got TLS, SASL's PLAIN and error codes instead.
 
-**Tests:** `tests/test_kafka_failures.py`.
+**Tests:** `tests/kafka/test_kafka_failures.py`.

@@ -9,4 +9,4 @@
 **Fix:** Each new certificate is verified before anything is written. A larger cluster names its hosts by a wildcard, as
 the error says.
 
-**Test:** `tests/test_up.py`, `test_keys_that_nobody_would_accept_are_refused`.
+**Test:** `tests/operations/test_up.py`, `test_keys_that_nobody_would_accept_are_refused`.

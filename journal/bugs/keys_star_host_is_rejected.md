@@ -8,4 +8,4 @@
 
 **Fix:** As for [keys_for_many_hosts_are_rejected](keys_for_many_hosts_are_rejected.md).
 
-**Test:** `tests/test_up.py`, `test_keys_that_nobody_would_accept_are_refused`.
+**Test:** `tests/operations/test_up.py`, `test_keys_that_nobody_would_accept_are_refused`.

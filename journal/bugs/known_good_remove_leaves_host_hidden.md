@@ -8,4 +8,4 @@
 
 **Fix:** The route compares them as networks.
 
-**Test:** `tests/test_finding_rules.py`, `test_a_known_good_entry_is_one_network_however_it_is_written`.
+**Test:** `tests/findings/test_finding_rules.py`, `test_a_known_good_entry_is_one_network_however_it_is_written`.

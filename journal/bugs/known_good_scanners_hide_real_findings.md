@@ -8,6 +8,6 @@
 
 **Fix:** The root gives the list to all workers, which skip those sources.
 
-**Test:** `tests/test_finding_rules.py`, which compares every finding with `tests/finding_rules.py` on one node and on three. `Survey.CountsKnownGoodSourcesForNothing`.
+**Test:** `tests/findings/test_finding_rules.py`, which compares every finding with `tests/finding_rules.py` on one node and on three. `Survey.CountsKnownGoodSourcesForNothing`.
 
 [Counting findings by the rules](../exact-findings.md) has the reasoning and the cost.

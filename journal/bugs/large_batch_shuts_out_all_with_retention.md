@@ -11,6 +11,6 @@ nothing by itself. Below protocol 5 the old rule holds, since release 0.4.0 refu
 
 **Not chosen:** To ignore the batch, as a cluster without retention does. A sender of one large batch an hour would then wait for ever for its own hour to move the window.
 
-**Test:** `test_a_large_batch_that_waits_for_the_window_shuts_out_nobody` in `tests/test_large_batches.py`.
+**Test:** `test_a_large_batch_that_waits_for_the_window_shuts_out_nobody` in `tests/api/test_large_batches.py`.
 
 **Cost:** The status and the metric still say that the cluster is refusing.

@@ -10,6 +10,6 @@
 
 **A wrong guess:** Our first fix passed one run, and in the next the large batch still got 429 throughout. We take the cause to be the measured cost of a cell, which is mostly fixed cost while a share is small. Bare entries no longer pay that. A nearly empty cluster also answered 413 by the room that it had, which was [another bug](final_413_for_batch_that_fits.md).
 
-**Test:** `tests/test_large_batches.py`. Two tests in `tests/test_publishing.py` expected 429 for a batch that can never fit, and now expect 413.
+**Test:** `tests/api/test_large_batches.py`. Two tests in `tests/model/test_publishing.py` expected 429 for a batch that can never fit, and now expect 413.
 
 **What is left:** The case of retention was [another bug](large_batch_shuts_out_all_with_retention.md). The Python client raises the 413, since an id names one batch.

@@ -8,6 +8,6 @@
 
 **Fix:** All callers are summed. The strongest 16,384 are kept with their figures, and the others as addresses.
 
-**Test:** `tests/test_finding_rules.py`, which compares every finding with `tests/finding_rules.py` on one node and on three. `Survey.KeepsABeaconWhoseOnlyCallerLeftIsOneOfTheWeakest`.
+**Test:** `tests/findings/test_finding_rules.py`, which compares every finding with `tests/finding_rules.py` on one node and on three. `Survey.KeepsABeaconWhoseOnlyCallerLeftIsOneOfTheWeakest`.
 
 [Counting findings by the rules](../exact-findings.md) has the reasoning and the cost.

@@ -9,6 +9,6 @@
 **Fix:** Lists of components or findings, and reads with a large `top`, have a quota of their own with four threads. The
 script's node now peaks at 129 MB.
 
-**Test:** `test_many_large_reads_at_once_stay_within_the_memory_limit` in `tests/test_publishing.py`.
+**Test:** `test_many_large_reads_at_once_stay_within_the_memory_limit` in `tests/model/test_publishing.py`.
 
 **Cost:** A node makes at most four such replies at a time.

@@ -8,6 +8,6 @@
 
 **Fix:** Workers name suspect targets, and all then count those.
 
-**Test:** `tests/test_finding_rules.py`, which compares every finding with `tests/finding_rules.py` on one node and on three. `Survey.CountsAWideScanAndAHiddenSweepOverManyWorkers`.
+**Test:** `tests/findings/test_finding_rules.py`, which compares every finding with `tests/finding_rules.py` on one node and on three. `Survey.CountsAWideScanAndAHiddenSweepOverManyWorkers`.
 
 [Counting findings by the rules](../exact-findings.md) has the reasoning and the cost.

@@ -4,4 +4,4 @@ Found by a model testing the fixes to findings. With a worm of 9,900 scanners, c
 
 - **Cause.** Each finding was compared with every member of its group, by 49 million merges of a hundred targets.
 - **Fix.** Targets are bits, with the most shared first, so that two or three words settle a comparison. Comparing with a sample of the group was rejected, since the promise is about every pair.
-- **Test.** `test_a_worm_at_the_limit_of_findings_is_one_campaign` in `tests/test_campaigns.py`.
+- **Test.** `test_a_worm_at_the_limit_of_findings_is_one_campaign` in `tests/queries/test_campaigns.py`.

@@ -8,7 +8,7 @@
 
 **Fix:** The folder notes the list with which it has caught up, less its own entry (`peers-CHECKSUM-INDEX`). If a witness shows that this is the very folder, that list tells of no move.
 
-**Test:** `test_the_last_founder_returns_at_a_new_address` in `tests/test_copies.py`.
+**Test:** `test_the_last_founder_returns_at_a_new_address` in `tests/backup/test_copies.py`.
 
 **Cost:** One empty file in each folder.
 

@@ -8,4 +8,4 @@
 
 **Fix:** A follower's patience has no end from when it opens a pipe.
 
-**Test:** `test_a_pipe_that_is_made_late_outlasts_the_patience` in `tests/test_ingest_pipes.py`.
+**Test:** `test_a_pipe_that_is_made_late_outlasts_the_patience` in `tests/ingest/test_ingest_pipes.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** The log fails only at a row under such a line. The units of the first header may repeat.
 
-**Test:** `test_a_log_is_read_rightly` in `tests/test_exporters.py`.
+**Test:** `test_a_log_is_read_rightly` in `tests/exporters/test_exporters.py`.
 
 **What is left:** A remark of as many words as there are columns, in the midst of rows, still fails the log, with the cause.

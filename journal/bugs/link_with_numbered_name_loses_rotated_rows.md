@@ -8,4 +8,4 @@
 
 **Fix:** They go to the log that has the link's whole name.
 
-**Test:** `test_a_linked_log_with_no_rows_is_copied` in `tests/test_ingest_watching.py`, with an address or a date in the name.
+**Test:** `test_a_linked_log_with_no_rows_is_copied` in `tests/ingest/test_ingest_watching.py`, with an address or a date in the name.

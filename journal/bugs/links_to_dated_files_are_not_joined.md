@@ -19,4 +19,4 @@ Before that, a follower that joined links as a plain run does no longer took the
 
 **How it ended.** Right. Links to several files of one log that have calendar dates are joined, as those files are when their folder is given. Names such as `fw-192.168.1.1` have none.
 
-**Tests:** `test_links_to_dated_files_are_joined` in `tests/test_ingest_watching.py`.
+**Tests:** `test_links_to_dated_files_are_joined` in `tests/ingest/test_ingest_watching.py`.

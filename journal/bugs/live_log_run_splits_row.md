@@ -8,6 +8,6 @@
 
 **Fix:** A file is read up to the size at its listing. See [Unfinished lines](../unfinished-lines.md).
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_file_is_read_up_to_the_size_that_it_had`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_file_is_read_up_to_the_size_that_it_had`.
 
 **Cost:** Rows written during a run wait for the next.

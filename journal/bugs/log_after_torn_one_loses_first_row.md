@@ -8,4 +8,4 @@
 
 **Fix:** A sound first row is sent. The run still says that rows may be missing.
 
-**Test:** `test_a_torn_log_arrives_after_the_next_was_sent` in `tests/test_ingest_neighbours.py`.
+**Test:** `test_a_torn_log_arrives_after_the_next_was_sent` in `tests/ingest/test_ingest_neighbours.py`.

@@ -10,4 +10,4 @@
 
 **How it ended.** Right. The openings of all given files are known before any is sent ([the cursor](../cursor.md)).
 
-**Tests:** `test_a_new_log_is_sent_once_beside_its_join_although_its_second_row_begins_another` in `tests/test_ingest_identity.py`.
+**Tests:** `test_a_new_log_is_sent_once_beside_its_join_although_its_second_row_begins_another` in `tests/ingest/test_ingest_identity.py`.

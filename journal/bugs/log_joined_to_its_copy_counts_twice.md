@@ -28,4 +28,4 @@ an exporter's log in the same way, and takes a mark in memory for every row of e
 
 **How it ended.** Two readings for those two cases. They are [in the table](../cursor.md#bytes-with-two-readings). A copy of the first log, of one under a header or of a given file is now passed over with exit 0, where it was refused.
 
-**Tests:** `test_a_log_that_is_joined_to_its_own_copy` and `test_a_log_that_repeats_its_flows_counts_them_all` in `tests/test_ingest_matching.py`.
+**Tests:** `test_a_log_that_is_joined_to_its_own_copy` and `test_a_log_that_repeats_its_flows_counts_them_all` in `tests/ingest/test_ingest_matching.py`.

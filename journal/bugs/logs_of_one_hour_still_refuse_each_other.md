@@ -8,4 +8,4 @@
 
 **Fix:** Receipts are added up until they stand for at least 8 entries.
 
-**Test:** `test_a_log_of_one_hour_has_the_first_flows_of_one_that_waited` in `tests/test_ingest_chance.py`.
+**Test:** `test_a_log_of_one_hour_has_the_first_flows_of_one_that_waited` in `tests/ingest/test_ingest_chance.py`.

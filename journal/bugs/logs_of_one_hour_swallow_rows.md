@@ -12,6 +12,6 @@ Random folders showed a second way. Of two files that began alike, one had the o
 Between such files, if all times are whole minutes, a batch of under 8 entries is now no evidence.
 Of 90 folders of ten such logs with Zipf flows, 8 lost rows in silence and 33 had a log refused. Now none loses a row, and 4 have a log refused, for differing in the middle of a batch.
 
-**Test:** `test_a_log_has_the_first_flows_of_one_that_waits_for_a_third` and `test_logs_that_begin_alike_wait_for_others_at_their_second_flow` in `tests/test_ingest_chance.py`.
+**Test:** `test_a_log_has_the_first_flows_of_one_that_waits_for_a_third` and `test_logs_that_begin_alike_wait_for_others_at_their_second_flow` in `tests/ingest/test_ingest_chance.py`.
 
 **Cost:** A part of under 8 rows of one second counts twice if it begins one join without headers, is inside another in the same run, and its own file is not given. Those are the same bytes.

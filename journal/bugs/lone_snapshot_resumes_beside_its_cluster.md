@@ -17,7 +17,7 @@ With `--trust-rebooted-disks`, a lone voter first listens as long as a `resume` 
 **What remains:** If the cluster cannot reach the node while it listens, or the snapshot starts at another address, the two runs still look the same. That is the third rollback of the guarantees.
 A cluster that grew before protocol 7 does not know that it was ever alone, and calls only its members.
 
-**Test:** `test_a_snapshot_of_a_lone_node_does_not_go_on_beside_its_cluster` in `tests/test_second_history.py`. It replaces one that asserted the fork.
+**Test:** `test_a_snapshot_of_a_lone_node_does_not_go_on_beside_its_cluster` in `tests/failures/test_second_history.py`. It replaces one that asserted the fork.
 
 ## Clients as witnesses
 
@@ -25,4 +25,4 @@ A running client knows what the snapshot has forgotten. The ledger counts the ch
 
 **What failed:** The first version compared indexes of the control log, which a snapshot can overtake by writing records of its own. It failed the test.
 
-**Test:** `test_a_snapshot_that_its_cluster_cannot_call_gets_no_rows` in `tests/test_trials.py`. A client that starts at the snapshot knows nothing, so for it this is a limit, as `tests/known_issues/test_idle_senders.py` shows.
+**Test:** `test_a_snapshot_that_its_cluster_cannot_call_gets_no_rows` in `tests/backup/test_trials.py`. A client that starts at the snapshot knows nothing, so for it this is a limit, as `tests/known_issues/test_idle_senders.py` shows.

@@ -16,7 +16,7 @@ An attempt's record sets it, if the cluster is at protocol 5, the tensor is gene
 from the attempt, so they all agree, and no cell ever changes its position. It is not in the founding record, because
 0.4.0 must be able to read that, and the members' releases are not known until they have started.
 
-**Tests:** `tests/test_long_fibres.py`, whose first test fails without the fix; the store's random operations, with both atoms; and
+**Tests:** `tests/model/test_long_fibres.py`, whose first test fails without the fix; the store's random operations, with both atoms; and
 `OnlyAGenericTensorThatHasHadNoBatchIsCutInsideFibres`. By hand, 4 x 1 x 250,000 on nine nodes had max/mean 1.06, and 2 x 1 x 1 x 1 x 300,000
 on five had 1.04. A single fibre of 600,000 stayed within 1.02 through a join, a kill and a restart of all, and passed `tidecp verify`.
 

@@ -8,4 +8,4 @@
 
 **Fix:** A KiB after the first line is compared, and the live log must also have the file's last bytes.
 
-**Test:** `test_a_long_start_hides_no_log_that_was_never_seen_live` in `tests/test_ingest_watching.py`.
+**Test:** `test_a_long_start_hides_no_log_that_was_never_seen_live` in `tests/ingest/test_ingest_watching.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** A request that was answered keeps its direction while its records are at most 1,900 s apart.
 
-**Test:** `test_a_log_is_read_rightly` in `tests/test_exporters.py`.
+**Test:** `test_a_log_is_read_rightly` in `tests/exporters/test_exporters.py`.
 
 **What is left:** Two peers that call each other in turn on the same ports within that time get one direction, as in 0.4.0.

@@ -10,4 +10,4 @@
 
 **Cost:** Such a file fails at each run until the history's start has passed those rows. A cursor of 0.6.0 has no figures, so its rows before `complete_from` are named even if they were sent after the lengthening.
 
-**Test:** `tests/test_ingest_retention.py`.
+**Test:** `tests/ingest/test_ingest_retention.py`.

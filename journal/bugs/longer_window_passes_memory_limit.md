@@ -10,4 +10,4 @@
 
 **Cost:** A widening that does not fit reads some bins several times while versions wait.
 
-**Test:** `test_a_longer_window_takes_back_only_the_hosts_that_fit` in `tests/test_history_room.py`.
+**Test:** `test_a_longer_window_takes_back_only_the_hosts_that_fit` in `tests/storage/test_history_room.py`.

@@ -10,7 +10,7 @@
 
 **Cost:** The record needs protocol 7. The hours that were left stay in the history, also if only one worker lacked the room.
 
-**Test:** `test_a_window_with_no_disk_to_widen_still_moves_on` in `tests/test_history_room.py`.
+**Test:** `test_a_window_with_no_disk_to_widen_still_moves_on` in `tests/storage/test_history_room.py`.
 
 **Its first script now reports a bug again,** for another reason. It expects 50,000 cells, 1,400 hours ahead, to delete 18 million. The window moves there with no failed save, which is what the script was written for.
 But the history stays, since a tenth of a bin after a gap is what [one collector with a wrong clock](../gaps-and-pressure.md) sends.

@@ -8,6 +8,6 @@
 
 **Fix:** It is priced by the rank or the number of scouts, whichever is more.
 
-**Test:** `test_nor_is_one_of_rank_1_whose_rows_are_mostly_padding` in `tests/test_shared_room.py`.
+**Test:** `test_nor_is_one_of_rank_1_whose_rows_are_mostly_padding` in `tests/memory/test_shared_room.py`.
 
 **Cost:** Below rank 32, and on raw counts below 64, fewer small tensors are gathered on nodes with little memory.

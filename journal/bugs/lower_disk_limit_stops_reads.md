@@ -8,6 +8,6 @@
 
 **Fix:** The control files count against the limit, and are never refused by it.
 
-**Test:** `tests/test_folder.py`, `RealEnvTest.AVitalFileCountsAgainstTheQuotaAndMayPassIt`.
+**Test:** `tests/operations/test_folder.py`, `RealEnvTest.AVitalFileCountsAgainstTheQuotaAndMayPassIt`.
 
 **Cost:** A folder may pass its limit by the growth of the control log.

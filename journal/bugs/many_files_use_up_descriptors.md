@@ -8,4 +8,4 @@
 
 **Fix:** There is at most one job for 20 descriptors.
 
-**Test:** `test_many_logs_share_few_descriptors` in `tests/test_ingest_neighbours.py`.
+**Test:** `test_many_logs_share_few_descriptors` in `tests/ingest/test_ingest_neighbours.py`.

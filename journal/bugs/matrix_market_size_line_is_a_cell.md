@@ -6,4 +6,4 @@
 
 **Fix:** It is known wherever it is the line's first comment, in any case and with one `%`. The sizes [stay a record](../exporters-fields.md#logs-that-070-has-partly-sent) of such a file.
 
-**Test:** `test_the_sizes_under_a_banner_are_no_cell` in `tests/test_exporter_fields.py`.
+**Test:** `test_the_sizes_under_a_banner_are_no_cell` in `tests/exporters/test_exporter_fields.py`.

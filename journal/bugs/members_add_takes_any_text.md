@@ -8,4 +8,4 @@
 
 **Fix:** It must be `host:port` in ASCII, or gets 400.
 
-**Test:** `tests/test_joining.py`, `test_only_a_well_formed_address_is_admitted`.
+**Test:** `tests/operations/test_joining.py`, `test_only_a_well_formed_address_is_admitted`.

@@ -9,4 +9,4 @@ advertises.
 
 **Fix:** It learns every node's URL before the removal.
 
-**Test:** `tests/test_joining.py`, `test_an_emptied_member_learns_its_id_from_a_caller`.
+**Test:** `tests/operations/test_joining.py`, `test_an_emptied_member_learns_its_id_from_a_caller`.

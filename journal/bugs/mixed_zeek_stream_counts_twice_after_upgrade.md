@@ -11,7 +11,7 @@ and other first entries only at the top of a file.
 **Fix:** Every row down to the second entry is tried, whatever rule now leaves it out. The search goes on past rows that 0.4.0 may have left out
 (`may_be_newly_sent` in `readings.cc`). Other first entries are tried after each header too. A log that is recognised so is refused.
 
-**Test:** `test_a_log_that_release_0_4_0_read_in_another_way` in `tests/test_ingest_readings.py`, on receipts that the release itself made.
+**Test:** `test_a_log_that_release_0_4_0_read_in_another_way` in `tests/ingest/test_ingest_readings.py`, on receipts that the release itself made.
 
 **Cost:** The new rows of such a log must go in a file of their own. Each rule that sends a row which 0.4.0 left out must be named in `may_be_newly_sent`.
 To take any later entry for the second would refuse ordinary logs that begin with equal flows.

@@ -12,7 +12,7 @@
   and a row with a time before 1970.
 - A row is also tried with each date of 1970 in its line, and with `::` for `0.0.0.0` and the reverse. That holds for a log's first row too.
 
-**Test:** Twelve more logs in `test_a_log_that_release_0_4_0_read_in_another_way` in `tests/test_ingest_readings.py`. Also 880 logs of its 11 kinds, with odd rows at
+**Test:** Twelve more logs in `test_a_log_that_release_0_4_0_read_in_another_way` in `tests/ingest/test_ingest_readings.py`. Also 880 logs of its 11 kinds, with odd rows at
 random places, were sent by 0.4.0 in one run or two, and then by this build. None gained more entries than it had odd rows, or had more than it had rows.
 
 **Cost:** Such a log is refused, and its new rows must go in a file of their own. It is still a list: a change to how rows are read must be added to it.

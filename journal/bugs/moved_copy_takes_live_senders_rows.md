@@ -10,4 +10,4 @@
 
 **Cost:** A sender follows a real move only if most of its URLs stay. Senders of 0.6.0, and copies below protocol level 7, are not guarded.
 
-**Test:** `test_a_copy_gets_no_rows_of_its_originals_senders` in `tests/test_lineage.py`
+**Test:** `test_a_copy_gets_no_rows_of_its_originals_senders` in `tests/backup/test_lineage.py`

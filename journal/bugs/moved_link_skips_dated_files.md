@@ -14,4 +14,4 @@ which is worse than the bug. Names alone cannot tell the two apart.
 
 **How it ended.** Refused. inotify counts the link's moves, even while the follower is paused. After two or more between two looks, each file whose name lies between the two targets is named in an error. One ordinary move says nothing.
 
-**Tests:** `test_a_link_that_moves_twice_between_two_looks_names_the_file_between` and `test_a_link_that_moves_on_brings_no_other_sensors_file` in `tests/test_ingest_watching.py`.
+**Tests:** `test_a_link_that_moves_twice_between_two_looks_names_the_file_between` and `test_a_link_that_moves_on_brings_no_other_sensors_file` in `tests/ingest/test_ingest_watching.py`.

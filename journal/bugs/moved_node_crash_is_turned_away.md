@@ -9,6 +9,6 @@
 **Fix:** A node tells its address in its acks, and the leader commits it, at the latest in the entry that gives the new
 incarnation.
 
-**Test:** `tests/test_copies.py`, `test_a_new_address_is_committed_so_that_a_new_disk_is_welcome_there`.
+**Test:** `tests/backup/test_copies.py`, `test_a_new_address_is_committed_so_that_a_new_disk_is_welcome_there`.
 
 **Cost:** It takes effect once the whole cluster speaks protocol 5.

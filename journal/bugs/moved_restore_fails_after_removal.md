@@ -8,4 +8,4 @@
 
 **Fix:** With `--moved` the folder's id counts, and a list of just the members is matched to their ids in order.
 
-**Test:** `tests/test_copies.py`, `test_a_backup_with_a_gap_in_its_ids_is_restored_on_other_machines`.
+**Test:** `tests/backup/test_copies.py`, `test_a_backup_with_a_gap_in_its_ids_is_restored_on_other_machines`.

@@ -8,4 +8,4 @@
 
 **Fix:** Any followed path that is a pipe waits for the cluster for ever.
 
-**Test:** `test_a_follower_of_a_named_pipe_waits_past_its_patience` in `tests/test_ingest_watching.py`.
+**Test:** `test_a_follower_of_a_named_pipe_waits_past_its_patience` in `tests/ingest/test_ingest_watching.py`.

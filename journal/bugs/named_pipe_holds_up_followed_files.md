@@ -10,4 +10,4 @@
 
 **Cost:** each pipe needs a follower of its own.
 
-**Test:** `test_a_named_pipe_is_not_followed_beside_files` in `tests/test_ingest_watching.py`.
+**Test:** `test_a_named_pipe_is_not_followed_beside_files` in `tests/ingest/test_ingest_watching.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** [The pipe stays open](named_pipe_loses_next_writers_rows.md), and is read when it has bytes.
 
-**Test:** `test_a_writer_with_no_output_holds_up_no_other` in `tests/test_ingest_pipes.py`.
+**Test:** `test_a_writer_with_no_output_holds_up_no_other` in `tests/ingest/test_ingest_pipes.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** a writer no longer waits for the follower to open the pipe, so more writers are read as one stream: all those of an outage, for one. An idle follower looks at its pipe every 10 ms.
 
-**Test:** in `tests/test_ingest_pipes.py`, `test_writers_that_come_before_the_last_ones_acknowledgement_are_read`, `test_a_stopped_follower_sends_what_a_finished_writer_left` and `test_a_refused_writer_fails_the_follower_and_the_next_is_read`.
+**Test:** in `tests/ingest/test_ingest_pipes.py`, `test_writers_that_come_before_the_last_ones_acknowledgement_are_read`, `test_a_stopped_follower_sends_what_a_finished_writer_left` and `test_a_refused_writer_fails_the_follower_and_the_next_is_read`.

@@ -8,4 +8,4 @@
 
 **Fix:** A first row that can be read only with no header takes none, and a first line that the file before has too is not torn.
 
-**Test:** Two in `tests/test_ingest_neighbours.py`.
+**Test:** Two in `tests/ingest/test_ingest_neighbours.py`.

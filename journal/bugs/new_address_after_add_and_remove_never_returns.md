@@ -8,7 +8,7 @@
 
 **Fix:** Where both readings fit, the one wins under which more peers are where the log has them.
 
-**Test:** `tests/test_copies.py`, `test_a_founder_is_copied_to_a_new_address_after_one_node_came_and_another_went`.
+**Test:** `tests/backup/test_copies.py`, `test_a_founder_is_copied_to_a_new_address_after_one_node_came_and_another_went`.
 
 **Cost:** None.
 

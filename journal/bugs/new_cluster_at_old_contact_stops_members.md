@@ -8,4 +8,4 @@
 
 **Fix:** A member that has caught up with its own cluster counts as confirmed. A founder that is alone does not.
 
-**Test:** `test_a_member_that_has_caught_up_outlives_its_contact` in `tests/test_second_history.py`.
+**Test:** `test_a_member_that_has_caught_up_outlives_its_contact` in `tests/failures/test_second_history.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_the_metrics_for_alerts_exist_before_the_first_batch` in `tests/test_events.py`.
+**Test:** `test_the_metrics_for_alerts_exist_before_the_first_batch` in `tests/findings/test_events.py`.

@@ -6,4 +6,4 @@
 
 **Cause, fix and cost:** As in [one_way_parts_are_refused_as_they_grow](one_way_parts_are_refused_as_they_grow.md). The pairing started over at a known log's first entry, before the matcher had shown that a join is there.
 
-**Tests:** `test_a_one_way_flow_equals_the_first_of_a_later_log` in `tests/test_ingest_chance.py`, and `ALaterLogBeginsWithOneOfItsLines` in `src/tools/ingest/pairing_test.cc`.
+**Tests:** `test_a_one_way_flow_equals_the_first_of_a_later_log` in `tests/ingest/test_ingest_chance.py`, and `ALaterLogBeginsWithOneOfItsLines` in `src/tools/ingest/pairing_test.cc`.

@@ -31,4 +31,4 @@ That was not tried: such a log needs a chain of its own, and a rerun that has on
 
 **How it ended.** Right. Logs are compared by their bytes, which have the seconds ([the cursor](../cursor.md)).
 
-**Tests:** the last five in `tests/test_ingest_short_logs.py`.
+**Tests:** the last five in `tests/ingest/test_ingest_short_logs.py`.

@@ -10,7 +10,7 @@
 
 **Cost:** Such flows wait for their opposites, as those between like ports do.
 
-**Test:** `test_a_client_may_call_from_a_reserved_port` in `tests/test_exporter_records.py`.
+**Test:** `test_a_client_may_call_from_a_reserved_port` in `tests/exporters/test_exporter_records.py`.
 
 **Not built:** to let times decide for all ports. Every flow would wait, and the records of a long connection begin in either order.
 

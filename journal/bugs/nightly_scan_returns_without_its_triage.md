@@ -5,4 +5,4 @@ Found by a model testing the core. A scan that took two bins, and came back to t
 - **Cause.** A finding forgot its labels as their bins expired. So the return's first targets were compared with the last targets of the pass before.
 - **Fix.** From protocol 7 a scan keeps the hosts and ports that it has lost, in `Finding::expired`, and triage compares all of them.
 - **Cost.** A scan that outlasts the window takes up to one more set of hosts in each record.
-- **Test.** `test_a_return_is_judged_by_all_targets_of_both_passes` in `tests/test_triage.py`.
+- **Test.** `test_a_return_is_judged_by_all_targets_of_both_passes` in `tests/findings/test_triage.py`.

@@ -9,4 +9,4 @@
 **Fix:** Each matches the whole name.
 
 **Test:** `Shelf.AnUnreadFileGoesOnlyWhenItIsGivenUpAndAForeignOneNever`, and `test_a_node_leaves_other_files_alone` in
-`tests/test_folder.py`.
+`tests/operations/test_folder.py`.

@@ -10,7 +10,7 @@ equal last boots, and the node knows its own only up to its stored commit index.
 **Fix:** Before a node proposes its boot, it marks it with an empty file (`node/boots.cc`). Its greeting names the marked
 boots, and one of them may be the cluster's last. A replaced machine has no mark of its replacement's.
 
-**Test:** `test_a_node_whose_log_lacks_its_last_boot_returns_at_a_new_address` in `tests/test_copies.py`.
+**Test:** `test_a_node_whose_log_lacks_its_last_boot_returns_at_a_new_address` in `tests/backup/test_copies.py`.
 
 **Cost:** One more sync of the folder at each start.
 

@@ -9,6 +9,6 @@
 **Fix:** That fix is undone: null is an unset count, and the row is left out and counted in the summary. Teaching the matcher the old reading would only have
 turned the double count into a refusal. Rows that begin with `#`, which 0.4.0 also left out, had the same fault. Those must be sent, so such a log is now refused.
 
-**Test:** The two tests of release 0.4.0 in `tests/test_ingest_readings.py`.
+**Test:** The two tests of release 0.4.0 in `tests/ingest/test_ingest_readings.py`.
 
 **Cost:** A writer that means null as an empty count [loses those rows](rows_that_read_two_ways.md).

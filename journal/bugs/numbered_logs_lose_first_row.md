@@ -8,4 +8,4 @@
 
 **Fix:** A remembered end is forgotten when its file is seen elsewhere and has changed. [The join was unsound too](torn_time_backdates_next_logs_row.md).
 
-**Test:** `test_a_line_is_finished_after_its_file_was_moved_to_another_folder` in `tests/test_ingest_following.py`.
+**Test:** `test_a_line_is_finished_after_its_file_was_moved_to_another_folder` in `tests/ingest/test_ingest_following.py`.

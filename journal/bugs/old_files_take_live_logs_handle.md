@@ -8,4 +8,4 @@
 
 **Fix:** Finished files are closed to keep a sixteenth of the descriptors free, and a file that has none gets one at the next look, the newest first. The first try closed the oldest, and a model that tested it lost the last flush of a calm log. Now a file that a writer has open is never closed, and one that was seen to grow goes last.
 
-**Test:** `test_finished_files_give_their_descriptors_to_a_new_log` in `tests/test_ingest_watching.py`.
+**Test:** `test_finished_files_give_their_descriptors_to_a_new_log` in `tests/ingest/test_ingest_watching.py`.

@@ -11,6 +11,6 @@ it.
 seen](../unseen-rollbacks.md).
 
 **Test:** `src/consensus/rollback_test.cc`, `ANewerMemberThatHasCalledOnceIsNotForgotten`, and
-`tests/test_second_history.py`, `test_a_founder_that_returns_from_when_it_was_alone_waits_and_remembers_who_called`.
+`tests/failures/test_second_history.py`, `test_a_founder_that_returns_from_when_it_was_alone_waits_and_remembers_who_called`.
 
 **Cost:** If the caller never returns and the voters are not sound, they wait for `tidecp resume`.

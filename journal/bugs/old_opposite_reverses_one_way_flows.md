@@ -9,6 +9,6 @@
 **Fix:** Within one class of ports, and except in TCP, opposites begin within 30 s of each other. TCP keeps no bound, since a
 long connection has later records and its ports are not used again.
 
-**Test:** `tests/test_ingest_matching.py`, `test_an_old_call_does_not_reverse_later_ones`.
+**Test:** `tests/ingest/test_ingest_matching.py`, `test_an_old_call_does_not_reverse_later_ones`.
 
 **Cost:** A log that 0.4.0 read otherwise is refused at a rerun, with its line.

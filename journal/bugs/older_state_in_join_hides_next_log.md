@@ -10,4 +10,4 @@
 
 **How it ended.** Right. The next log is found by its bytes ([the cursor](../cursor.md)). The older state passes if its log is given too, and is refused otherwise.
 
-**Tests:** `tests/test_ingest_pairing.py`.
+**Tests:** `tests/ingest/test_ingest_pairing.py`.

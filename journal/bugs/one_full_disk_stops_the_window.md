@@ -10,4 +10,4 @@
 
 **Cost:** That worker holds its file of one pack in memory for the length of the filing, outside the budgets.
 
-**Test:** `test_one_full_disk_of_five_does_not_stop_the_window` in `tests/test_history_room.py`.
+**Test:** `test_one_full_disk_of_five_does_not_stop_the_window` in `tests/storage/test_history_room.py`.

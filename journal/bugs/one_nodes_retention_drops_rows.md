@@ -9,6 +9,6 @@
 **Fix:** `intake::Window` leaves rows out only under the ledger's retention. In a cluster with no version yet, a batch
 with such rows waits up to 3 s for the agreement.
 
-**Test:** `test_one_nodes_flag_drops_no_row_of_the_future` in `tests/test_retention.py`.
+**Test:** `test_one_nodes_flag_drops_no_row_of_the_future` in `tests/storage/test_retention.py`.
 
 **Cost:** That wait.

@@ -10,4 +10,4 @@
 
 **Cost:** After a feed falls to a few cells a bin, its busy bins stay far longer.
 
-**Test:** `Retention.AFewCellsInEveryHourExpireNothing` and its neighbours in `src/engine/window/traffic_test.cc`, and `test_a_row_in_every_hour_expires_nothing` in `tests/test_history.py`.
+**Test:** `Retention.AFewCellsInEveryHourExpireNothing` and its neighbours in `src/engine/window/traffic_test.cc`, and `test_a_row_in_every_hour_expires_nothing` in `tests/storage/test_history.py`.

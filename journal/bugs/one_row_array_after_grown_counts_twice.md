@@ -13,4 +13,4 @@
 **Cost:** Such an array now fails too, until it grows or is sent under another `--sensor`. That hit 10 of 300 random folders of short arrays that share their busy flows.
 No more of them lost a row with exit 0 than before.
 
-**Test:** `test_an_array_of_one_row_comes_after_the_grown_one` in `tests/test_ingest_joins.py`.
+**Test:** `test_an_array_of_one_row_comes_after_the_grown_one` in `tests/ingest/test_ingest_joins.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** That name is made when the object is read, and stays with the entry.
 
-**Test:** `test_an_array_of_one_flow_grows_by_equal_ones` in `tests/test_ingest_chance.py`.
+**Test:** `test_an_array_of_one_flow_grows_by_equal_ones` in `tests/ingest/test_ingest_chance.py`.

@@ -14,5 +14,5 @@
 So if a request of the log's opening took its reply's place, a copy is now a run of entries that has all of the opening in any order, and nothing but entries from there or the next 256.
 The pairing is as it was.
 
-**Test:** `test_a_one_way_log_that_is_joined_to_its_copy` in `tests/test_ingest_readings.py`, with 1, 2 and 20 calls at once, which has all the cases of its earlier forms.
+**Test:** `test_a_one_way_log_that_is_joined_to_its_copy` in `tests/ingest/test_ingest_readings.py`, with 1, 2 and 20 calls at once, which has all the cases of its earlier forms.
 `test_one_way_flows_that_come_again_in_another_order_all_count` is its control.

@@ -35,4 +35,4 @@ To decide a join before the entry above it had been tried as a log's first took 
 
 **Cost:** In a one-way join with no headers, each known part is looked up twice, and its first batches are paired up to three times. Its rows are kept in memory meanwhile.
 
-**Tests:** `src/tools/ingest/pairing_test.cc`, `tests/test_ingest_pairing.py`, and `test_a_one_way_flow_equals_the_first_of_a_part` in `tests/test_ingest_chance.py`.
+**Tests:** `src/tools/ingest/pairing_test.cc`, `tests/ingest/test_ingest_pairing.py`, and `test_a_one_way_flow_equals_the_first_of_a_part` in `tests/ingest/test_ingest_chance.py`.

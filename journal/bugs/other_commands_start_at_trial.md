@@ -12,6 +12,6 @@
 
 **What that left open:** `events`, `members`, `tokens` and `verify` do not look, like the Python client.
 
-**Test:** `test_commands_prefer_the_original_under_other_names` in `tests/test_trials.py`
+**Test:** `test_commands_prefer_the_original_under_other_names` in `tests/backup/test_trials.py`
 
-**Closed in 0.8.0:** a restore [is born a trial](../trials.md), and the rules above are gone. `test_commands_prefer_the_original_under_other_names` in `tests/test_trials.py` shows it.
+**Closed in 0.8.0:** a restore [is born a trial](../trials.md), and the rules above are gone. `test_commands_prefer_the_original_under_other_names` in `tests/backup/test_trials.py` shows it.

@@ -13,7 +13,7 @@ number of entries was not compared.
 up. The new one shares a stored number with `ahead_of_clock`, so no layout changes, and is written only from protocol 5
 on.
 
-**Test:** `test_other_flows_that_add_up_to_the_same_cells_are_no_resend` in `tests/test_ledger.py`.
+**Test:** `test_other_flows_that_add_up_to_the_same_cells_are_no_resend` in `tests/api/test_ledger.py`.
 
 **Cost:** Six bytes of the ledger for each remembered batch, and one more pass over a batch's rows.
 

@@ -8,6 +8,6 @@
 
 **Fix:** For a day such a line must be shown to be whole. See [Unfinished lines](../unfinished-lines.md).
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_another_users_quiet_log_may_still_be_open`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_another_users_quiet_log_may_still_be_open`.
 
 **Cost:** A whole last line with a new value and no line end can wait a day.

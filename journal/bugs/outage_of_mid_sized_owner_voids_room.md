@@ -22,4 +22,4 @@ To keep its limit as the smallest would never end the filling, since only that n
 **Test:** `test_a_cluster_that_filled_without_its_smaller_node_outlasts_a_crash_once_that_is_back` in `tests/test_known_issues.py`, which is expected to fail,
 and `AMidSizedOwnerBoundsTheRoomWhileItIsAway` in `src/cluster/leader/capacity_test.cc`, which is disabled.
 
-**How it ended:** Fixed in 0.6.0 by [prices and budgets](../memory-budgets.md). The ledger records each member's room, and a price means the same on every node, which the undone fix lacked. The test is now an ordinary one in `tests/test_memory_budgets.py`, beside `AMidSizedNodeBoundsItEvenWhileAway`.
+**How it ended:** Fixed in 0.6.0 by [prices and budgets](../memory-budgets.md). The ledger records each member's room, and a price means the same on every node, which the undone fix lacked. The test is now an ordinary one in `tests/memory/test_memory_budgets.py`, beside `AMidSizedNodeBoundsItEvenWhileAway`.

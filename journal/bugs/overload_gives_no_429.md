@@ -9,4 +9,4 @@ Found by a model looking into chance failures of the tests: 120 s of flood got n
 - **After.** The first 429 came after 7.7 s at 600 MB, and after 15.5 s at 8 GB. The nodes still took over 8 million entries a second. Each figure is one run on a busy machine.
 - **Cost.** A bulk load with many batches in flight gets more 429s: 11% and 3% of the replies in those runs.
 - **What failed.** A plain limit of 5 s mended only the small nodes. At 600 MB its first 429 took 34 s. Demanding that a line had never cleared for 5 s gave none in 120 s: senders choose nodes at random, so probably every line clears now and then.
-- **Tests.** `test_overload_is_refused_and_passes` in `tests/test_limits.py`, and `StandingLine`.
+- **Tests.** `test_overload_is_refused_and_passes` in `tests/memory/test_limits.py`, and `StandingLine`.

@@ -11,6 +11,6 @@ it was whole.
 A header over 4 KiB waits for room, and is counted until its reply is sent. The number of connections follows the memory
 limit, since a TLS handshake needs no token either.
 
-**Test:** `tests/test_guards.py`, `test_waiting_requests_hold_little_more_than_their_headers`.
+**Test:** `tests/access/test_guards.py`, `test_waiting_requests_hold_little_more_than_their_headers`.
 
 **Cost:** A node with under 16 GiB takes fewer than 32,768 connections at once.

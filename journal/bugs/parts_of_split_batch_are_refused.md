@@ -11,7 +11,7 @@ kept the cluster full by itself.
 
 **Fix:** A node that counts as full because of such a batch goes on giving the advice. The parts wait until the 3 s are over.
 
-**Test:** `test_a_new_bin_that_would_fit_an_empty_node_must_wait_on_a_fuller_one` in `tests/test_publishing.py` forces the order.
+**Test:** `test_a_new_bin_that_would_fit_an_empty_node_must_wait_on_a_fuller_one` in `tests/model/test_publishing.py` forces the order.
 `test_ingest_splits_a_batch_that_a_partly_full_node_has_no_room_for` meets it by chance.
 
 **Wrong guesses:** That the parts were refused: the batch was never split. That it was a regression: the race is between the first rows of the log and

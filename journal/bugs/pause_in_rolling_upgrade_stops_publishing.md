@@ -8,5 +8,5 @@
 
 **Fix:** A pause starts a refresh only from protocol 5 on.
 
-**Test:** `tests/test_previous_protocol.py`, `test_a_pause_starts_a_refresh_only_once_every_node_is_upgraded`, which fails with that condition taken out.
+**Test:** `tests/upgrade/test_previous_protocol.py`, `test_a_pause_starts_a_refresh_only_once_every_node_is_upgraded`, which fails with that condition taken out.
 Its stand-in for 0.4.0 only holds the protocol back, so it shows the refresh and not the hang. That was checked by hand with 0.4.0.

@@ -9,6 +9,6 @@ went on after it woke.
 
 **Fix:** Every member is, and any one can end retention. See [the decision](../agreed-retention.md).
 
-**Test:** `test_a_paused_node_still_has_its_say` in `tests/test_retention.py`.
+**Test:** `test_a_paused_node_still_has_its_say` in `tests/storage/test_retention.py`.
 
 **Cost:** A node that is started without the flag ends retention until it has the flag again.

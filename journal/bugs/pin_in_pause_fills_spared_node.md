@@ -8,4 +8,4 @@
 
 **Fix:** A node that was spared and has no tiles asks the owners in turn. In one run its peak then stayed at 34 MB. If it reaches none for 10 s, the pin gets 503.
 
-**Test:** `ANodeThatIsTooSmallForTilesLeavesAPinToTheOwners` in `src/node/keeper_test.cc`. With processes, `test_a_small_member_does_not_write_a_pin_for_a_large_one_that_pauses` in `tests/test_room_for_failures.py`.
+**Test:** `ANodeThatIsTooSmallForTilesLeavesAPinToTheOwners` in `src/node/keeper_test.cc`. With processes, `test_a_small_member_does_not_write_a_pin_for_a_large_one_that_pauses` in `tests/memory/test_room_for_failures.py`.

@@ -10,6 +10,6 @@
 Each list, and each page of an export, costs a pass, and [lookups of rows share one](sifted_reads_shut_out_others.md). That lasts only while both holders are away. Answering 503 would have been simpler, but a pin is promised through any minority.
 
 **Test:** `AShareThatDoesNotFitIsReadFromTheVaultInPieces` in `src/versions/versions_test.cc`, and
-`test_a_small_member_serves_a_pinned_version_that_it_could_not_hold` in `tests/test_room_for_failures.py`.
+`test_a_small_member_serves_a_pinned_version_that_it_could_not_hold` in `tests/memory/test_room_for_failures.py`.
 
 **Wrong guesses:** A list of components took 17 s at first, since it reads up to a row for each component and mode. The pass for the list now keeps those rows.

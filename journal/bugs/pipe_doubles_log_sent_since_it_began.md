@@ -10,4 +10,4 @@
 
 **How it ended.** Right. A run asks again for the logs that begin in the hours of its rows, at most once a second ([the cursor](../cursor.md)).
 
-**Tests:** `test_a_lasting_pipe_knows_a_log_that_another_run_has_sent_since_it_began` in `tests/test_ingest_pipes.py`.
+**Tests:** `test_a_lasting_pipe_knows_a_log_that_another_run_has_sent_since_it_began` in `tests/ingest/test_ingest_pipes.py`.

@@ -19,4 +19,4 @@ It was undone: a stop is seen at once, and takes nothing from a site that keeps 
 
 **How it ended.** Right within a pipe's first 256 MiB, and refused beyond. The spool gives the lost rows again ([the cursor](../cursor.md)). A longer pipe stops with exit 1, and a run with the whole log sends what is missing.
 
-**Tests:** `tests/test_ingest_restores.py`.
+**Tests:** `tests/ingest/test_ingest_restores.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** Every `ingest` repeats a look-up after 30 s with no answer. A piped follower does so after `--patience`, if that is less.
 
-**Test:** `test_a_follower_of_a_pipe_repeats_a_look_up_that_gets_no_answer` in `tests/test_ingest_lost_request.py`.
+**Test:** `test_a_follower_of_a_pipe_repeats_a_look_up_that_gets_no_answer` in `tests/ingest/test_ingest_lost_request.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** It returns after 200 ms of rows that are left out.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_flow_in_a_pipe_is_sent_while_other_events_follow`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_flow_in_a_pipe_is_sent_while_other_events_follow`.
 
 **Cost:** None.

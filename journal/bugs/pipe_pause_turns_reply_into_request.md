@@ -8,6 +8,6 @@
 
 **Fix:** They wait for 256 rows or for the end, however long that takes.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_flow_waits_for_its_opposite_while_a_pipe_pauses`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_flow_waits_for_its_opposite_while_a_pipe_pauses`.
 
 **Cost:** A quiet pipe of one-way flows can hold up to 256 rows back.

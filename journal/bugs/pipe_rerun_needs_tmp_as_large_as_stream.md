@@ -9,6 +9,6 @@
 **Fix:** The copy is given up when it fails or passes 1 GiB. Only a race with another sender needs it, and that then asks for
 a rerun.
 
-**Test:** `tests/test_ingest_unfinished.py`, `test_a_pipe_needs_no_room_for_a_temporary_file`.
+**Test:** `tests/ingest/test_ingest_unfinished.py`, `test_a_pipe_needs_no_room_for_a_temporary_file`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** It is named by all its lines, unless the cluster knows the old name.
 
-**Test:** `tests/test_ingest_matching.py`, `test_printed_objects_are_told_apart_by_all_their_lines`.
+**Test:** `tests/ingest/test_ingest_matching.py`, `test_printed_objects_are_told_apart_by_all_their_lines`.
 
 **Cost:** Release 0.4.0 does not recognise such a log once this one has sent it.

@@ -10,4 +10,4 @@
 
 **Cost:** A log of real events in just that shape counts both.
 
-**Test:** The cases of `open and closed` in `tests/test_exporter_records.py`.
+**Test:** The cases of `open and closed` in `tests/exporters/test_exporter_records.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** A plain attribute.
 
-**Test:** `tests/test_clients.py`, `test_a_python_client_that_waits_holds_up_no_other`.
+**Test:** `tests/api/test_clients.py`, `test_a_python_client_that_waits_holds_up_no_other`.

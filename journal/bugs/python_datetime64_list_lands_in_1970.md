@@ -10,4 +10,4 @@ seconds.
 **Fix:** The conversion is made where the ticks are taken, so it holds for lists, categories and arrays of objects. A
 column of times is refused as `count`.
 
-**Test:** `tests/test_clients.py`, `test_python_times_are_stored_whatever_holds_them`.
+**Test:** `tests/api/test_clients.py`, `test_python_times_are_stored_whatever_holds_them`.

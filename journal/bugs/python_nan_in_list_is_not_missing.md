@@ -8,4 +8,4 @@
 
 **Fix:** NaN, NaT and NA are missing values in a list or an array too.
 
-**Test:** `test_a_missing_value_is_refused_by_column_and_row` in `tests/test_python_client.py`. It takes over four cases that accepted the old errors.
+**Test:** `test_a_missing_value_is_refused_by_column_and_row` in `tests/api/test_python_client.py`. It takes over four cases that accepted the old errors.

@@ -8,4 +8,4 @@
 
 **Fix:** The client gives no name, so each attempt gets its own from the node. An abandoned pin runs out by itself.
 
-**Test:** `tests/test_clients.py`, `test_an_abandoned_attempt_does_not_move_a_python_pin`.
+**Test:** `tests/api/test_clients.py`, `test_an_abandoned_attempt_does_not_move_a_python_pin`.

@@ -10,4 +10,4 @@
 
 **Cost:** A sender whose cluster is gone for good learns that later.
 
-**Test:** `test_a_python_sender_waits_for_a_restore` in `tests/test_lineage.py`
+**Test:** `test_a_python_sender_waits_for_a_restore` in `tests/backup/test_lineage.py`

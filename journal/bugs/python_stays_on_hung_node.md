@@ -8,4 +8,4 @@
 
 **Fix:** It moves on first. While other nodes are untried, an attempt gets at most half of the time that is left.
 
-**Test:** `tests/test_clients.py`, `test_python_leaves_a_hung_node_within_one_call`.
+**Test:** `tests/api/test_clients.py`, `test_python_leaves_a_hung_node_within_one_call`.

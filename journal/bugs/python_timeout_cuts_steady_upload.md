@@ -9,4 +9,4 @@
 **Fix:** The body goes in pieces, with the same bound on unsent bytes as in
 [ingest_never_finishes_on_slow_link](ingest_never_finishes_on_slow_link.md).
 
-**Test:** `tests/test_clients.py`, `test_python_sends_for_longer_than_its_timeout_over_a_steady_link`.
+**Test:** `tests/api/test_clients.py`, `test_python_sends_for_longer_than_its_timeout_over_a_steady_link`.

@@ -10,6 +10,6 @@
 
 **Cost:** A consumer that has caught up fetches a message up to three times, and each burst waits for two more requests. One with a backlog pays nothing. Not timed.
 
-**Test:** `test_an_end_that_is_written_over_at_once_is_a_gap` in `tests/test_kafka_gaps.py`.
+**Test:** `test_an_end_that_is_written_over_at_once_is_a_gap` in `tests/kafka/test_kafka_gaps.py`.
 
 **Not built:** an audit once a second. By then the cursor would hold messages from behind the fork, and `--skip-gaps` would miss those before them.

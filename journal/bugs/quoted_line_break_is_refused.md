@@ -8,4 +8,4 @@
 
 **Fix:** A line that begins with the closing quote and a separator goes on with a line that is too short for a row. Both readers use `Csv::ends_in_row`.
 
-**Test:** `test_a_log_is_read_rightly` in `tests/test_exporters.py`.
+**Test:** `test_a_log_is_read_rightly` in `tests/exporters/test_exporters.py`.

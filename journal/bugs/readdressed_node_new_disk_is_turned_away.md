@@ -8,4 +8,4 @@
 
 **Fix:** The same.
 
-**Test:** `tests/test_copies.py`, `test_a_new_address_is_committed_so_that_a_new_disk_is_welcome_there`.
+**Test:** `tests/backup/test_copies.py`, `test_a_new_address_is_committed_so_that_a_new_disk_is_welcome_there`.

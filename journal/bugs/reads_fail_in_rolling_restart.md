@@ -8,6 +8,6 @@
 
 **Fix:** It confirms, and asks the new owners, also if tiles move while it waits.
 
-**Test:** `tests/test_versions.py`, `test_a_rolling_restart_fails_no_read`.
+**Test:** `tests/api/test_versions.py`, `test_a_rolling_restart_fails_no_read`.
 
 **Cost:** None.

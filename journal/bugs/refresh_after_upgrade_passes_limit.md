@@ -20,5 +20,5 @@ one of 875,000 cells of `spoofed-flood` had peaked at 429 of 700 MB and gone on,
 
 **What 0.5.0 left:** A refresh without which no version could be published still ran, since a node knew its room only once a version had been published. [0.6.0 holds that one back too](upgrade_keeps_poor_model.md).
 
-**Test:** `test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on` in `tests/test_upgrade.py`. Its forerunner peaked at 515 of 330 MB without the fix.
+**Test:** `test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on` in `tests/upgrade/test_upgrade.py`. Its forerunner peaked at 515 of 330 MB without the fix.
 Also `TheFirstRefreshAfterAnUpgradeIsPricedByLabelsAtALowRank` with its neighbours, and `ALackOfRoomToRefreshComesFirstAndOutlastsARestart`.

@@ -11,7 +11,7 @@ It gets 413 if an empty node could not read it, and otherwise the 429 that asks 
 
 An id that is already admitted gets 503 instead, since its sender would split it and the rows would count twice.
 
-**Test:** `tests/test_unread_batches.py`.
+**Test:** `tests/ingest/test_unread_batches.py`.
 
 **Cost:** A pass over a large CSV body to count its lines. A body counts twice, since it is copied as it grows, so a node of 100 MB takes none over 30 MB.
 Only the memory of the moment is weighed: a refresh that starts during the decoding is not foreseen.

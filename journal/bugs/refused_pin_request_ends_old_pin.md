@@ -8,4 +8,4 @@
 
 **Fix:** All arguments are read first.
 
-**Test:** `tests/test_guards.py`, `test_a_refused_request_moves_no_pin`.
+**Test:** `tests/access/test_guards.py`, `test_a_refused_request_moves_no_pin`.

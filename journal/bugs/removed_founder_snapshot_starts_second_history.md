@@ -10,4 +10,4 @@ node.
 **Fix:** The same.
 
 **Test:** `src/consensus/rollback_test.cc`, `AFounderFromWhenItWasAloneNeverLeadsByItself`, and
-`tests/test_second_history.py`, `test_a_founder_that_returns_from_when_it_was_alone_waits_and_remembers_who_called`.
+`tests/failures/test_second_history.py`, `test_a_founder_that_returns_from_when_it_was_alone_waits_and_remembers_who_called`.

@@ -8,4 +8,4 @@
 
 **Fix:** A pipe is kept until it has neither bytes nor a writer. The watcher no longer reports a removed pipe as unread, since it cannot know that.
 
-**Test:** in `tests/test_ingest_pipes.py`, `test_a_removed_pipe_is_read_to_its_end`, `test_a_removed_pipe_waits_for_the_writer_that_has_it_open` and `test_a_pipe_that_is_removed_while_it_is_read_is_no_failure`.
+**Test:** in `tests/ingest/test_ingest_pipes.py`, `test_a_removed_pipe_is_read_to_its_end`, `test_a_removed_pipe_waits_for_the_writer_that_has_it_open` and `test_a_pipe_that_is_removed_while_it_is_read_is_no_failure`.

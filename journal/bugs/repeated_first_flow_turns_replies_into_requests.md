@@ -8,4 +8,4 @@
 
 **Fix:** That rule is gone.
 
-**Test:** `test_replies_are_known_below_a_second_record_of_the_first_flow` in `tests/test_ingest_readings.py`.
+**Test:** `test_replies_are_known_below_a_second_record_of_the_first_flow` in `tests/ingest/test_ingest_readings.py`.

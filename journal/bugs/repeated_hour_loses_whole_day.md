@@ -8,4 +8,4 @@
 
 **Fix:** Such rows do not count against the file.
 
-**Test:** `test_a_log_is_read_rightly` in `tests/test_exporters.py`.
+**Test:** `test_a_log_is_read_rightly` in `tests/exporters/test_exporters.py`.

@@ -10,6 +10,6 @@ bin.
 **Fix:** Such a row is broken, and its message says to export that night in UTC. The order of rows cannot decide it:
 flows are logged when they end, and a file may begin inside that hour.
 
-**Test:** `tests/test_exporters.py`, "the hour that repeats".
+**Test:** `tests/exporters/test_exporters.py`, "the hour that repeats".
 
 **Cost:** A log in local time lacks those two hours until they are sent in UTC.

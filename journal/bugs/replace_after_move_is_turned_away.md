@@ -9,4 +9,4 @@
 **Fix:** The list corrects a stored address only until the log changes it. See [A copy is another
 cluster](../copies.md).
 
-**Test:** `tests/test_copies.py`, `test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired`.
+**Test:** `tests/backup/test_copies.py`, `test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired`.

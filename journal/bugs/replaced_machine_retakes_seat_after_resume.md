@@ -8,7 +8,7 @@
 
 **Fix:** The greeting also has the member's last boot by the caller's log, which must be the last that the cluster knows. A replacement has registered a boot of its own.
 
-**Test:** `tests/test_copies.py`, `test_a_replaced_machine_is_turned_away_at_a_new_address`.
+**Test:** `tests/backup/test_copies.py`, `test_a_replaced_machine_is_turned_away_at_a_new_address`.
 
 **Cost:** A folder that was left out of a restore, and has run since the backup, cannot return at a new address. It returns at its old one, or from the backup, or is replaced.
 

@@ -9,6 +9,6 @@
 **Fix:** A replaced copy whose text the live log holds is read no further. Logs never part at a flow that was still waiting
 for its opposite.
 
-**Test:** `tests/test_ingest_matching.py`, `test_an_older_copy_that_ends_before_a_request_adds_nothing`.
+**Test:** `tests/ingest/test_ingest_matching.py`, `test_an_older_copy_that_ends_before_a_request_adds_nothing`.
 
 **Cost:** None.

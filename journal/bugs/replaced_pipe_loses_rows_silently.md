@@ -10,4 +10,4 @@
 
 **How it ended.** Right. The watcher opens each new pipe on its own thread, and the pipe is emptied into a spool during the outage.
 
-**Tests:** `test_pipes_that_are_made_and_removed_in_an_outage_are_read` in `tests/test_ingest_pipes.py`.
+**Tests:** `test_pipes_that_are_made_and_removed_in_an_outage_are_read` in `tests/ingest/test_ingest_pipes.py`.

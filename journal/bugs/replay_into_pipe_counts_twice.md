@@ -15,4 +15,4 @@ Logs that may be sent again are safe as files in a followed folder.
 
 **How it ended.** Right in an outage. A thread empties the pipe all the time, into a spool for each writer. A writer that opens the pipe before the last one has been seen to leave gives the same bytes as one writer would, which has [two readings](../cursor.md#bytes-with-two-readings).
 
-**Tests:** `test_writers_that_come_in_an_outage_stay_apart` in `tests/test_ingest_pipes.py`.
+**Tests:** `test_writers_that_come_in_an_outage_stay_apart` in `tests/ingest/test_ingest_pipes.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** A reply with no request is one of the [unsure rows](../unsure-rows.md).
 
-**Test:** `test_replies_whose_requests_took_another_route_are_stored` in `tests/test_exporter_records.py`.
+**Test:** `test_replies_whose_requests_took_another_route_are_stored` in `tests/exporters/test_exporter_records.py`.

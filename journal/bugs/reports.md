@@ -1,6 +1,6 @@
 # reports
 
-**Found by:** a model that wrote logs in the shapes of public bug reports. The tests are in `tests/test_syslog.py`.
+**Found by:** a model that wrote logs in the shapes of public bug reports. The tests are in `tests/exporters/test_syslog.py`.
 
 | How it showed | Cause | Fix | Cost |
 |---|---|---|---|

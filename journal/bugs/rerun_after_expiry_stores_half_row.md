@@ -10,7 +10,7 @@
 If the receipts show that the log was sent from its second entry on, line 1 is not sent, the rest is, and the file fails with the cause.
 It fails because a log of one row that is joined to a sent one is the same bytes.
 
-**Test:** `test_the_end_of_a_split_line_is_no_row_once_its_start_has_expired` in `tests/test_ingest_rotation.py`.
+**Test:** `test_the_end_of_a_split_line_is_no_row_once_its_start_has_expired` in `tests/ingest/test_ingest_rotation.py`.
 
 **Cost:** A folder whose oldest log begins inside a first field other than the time gives exit 1 until that log expires too.
 

@@ -8,4 +8,4 @@
 
 **Fix:** A follower of a file matches it against the receipts again once [the cluster's ids have changed](restore_in_catch_up_loses_parts.md).
 
-**Test:** `test_a_rerun_that_takes_the_lost_seqs_doubles_no_rows` in `tests/test_ingest_restores.py`.
+**Test:** `test_a_rerun_that_takes_the_lost_seqs_doubles_no_rows` in `tests/ingest/test_ingest_restores.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** It also reads the first lines with the guesses that 0.4.0 made, and sees a skipped line.
 
-**Test:** `test_a_log_was_sent_with_a_first_row_that_is_now_broken` in `tests/test_ingest_neighbours.py`.
+**Test:** `test_a_log_was_sent_with_a_first_row_that_is_now_broken` in `tests/ingest/test_ingest_neighbours.py`.
 
 **What is left:** Such a log fails with that cause, and its new rows need a file of their own.

@@ -9,6 +9,6 @@
 **Fix:** Before that is believed, the lines are read under the other flags. If one reading gives the second entry that was
 sent, the run stops. It also stops if a long log has that entry a few rows further on, as after broken rows were mended.
 
-**Test:** `tests/test_ingest_matching.py`, `test_a_rerun_with_portless_changed`.
+**Test:** `tests/ingest/test_ingest_matching.py`, `test_a_rerun_with_portless_changed`.
 
 **Cost:** None.

@@ -10,6 +10,6 @@
 its hosts swapped. That is not done where the time is the last field: the name leaves that out, so an hourly caller would
 make each hour's log pass for the last.
 
-**Test:** `tests/test_ingest_matching.py`, `test_a_rerun_that_reads_the_rows_in_another_way`.
+**Test:** `tests/ingest/test_ingest_matching.py`, `test_a_rerun_that_reads_the_rows_in_another_way`.
 
 **Cost:** About 220 hashes for each new log.

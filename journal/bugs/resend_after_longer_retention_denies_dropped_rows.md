@@ -8,4 +8,4 @@
 
 **Fix:** The ledger remembers where each opened window began, and a batch is counted against every window since its version.
 
-**Test:** `test_old_rows_are_stored_again_once_retention_is_ended_or_lengthened` in `tests/test_retention.py`.
+**Test:** `test_old_rows_are_stored_again_once_retention_is_ended_or_lengthened` in `tests/storage/test_retention.py`.

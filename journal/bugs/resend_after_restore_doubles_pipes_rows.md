@@ -10,4 +10,4 @@
 
 **Cost:** A log that has that chain's first flow by chance is refused there too.
 
-**Tests:** `test_a_join_completes_a_pipe_that_began_after_the_backup` and `test_a_joined_log_that_lacks_its_first_batch_is_not_sent_again` in `tests/test_ingest_restores.py`.
+**Tests:** `test_a_join_completes_a_pipe_that_began_after_the_backup` and `test_a_joined_log_that_lacks_its_first_batch_is_not_sent_again` in `tests/ingest/test_ingest_restores.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** A server that always closes with a reset confirms nothing again.
 
-**Test:** `test_a_relay_that_reads_nothing_loses_no_event` in `tests/test_delivery.py`
+**Test:** `test_a_relay_that_reads_nothing_loses_no_event` in `tests/alerts/test_delivery.py`

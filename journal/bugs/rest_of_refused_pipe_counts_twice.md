@@ -10,4 +10,4 @@
 
 **Cost:** later writers wait until the follower is started again. End the old writer first, or its rest is [a piece](k9_piece_counts_twice.md).
 
-**Test:** `test_a_refusal_under_a_writer_ends_the_follower` in `tests/test_ingest_pipes.py`.
+**Test:** `test_a_refusal_under_a_writer_ends_the_follower` in `tests/ingest/test_ingest_pipes.py`.

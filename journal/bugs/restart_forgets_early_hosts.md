@@ -9,7 +9,7 @@
 **Fix:** After a restart or a change of workers, the first round that makes a component grow notes them again, from the cells of that bin and of later ones.
 From a million cells on it does not, since each label of those bins takes a dense row. That rest is part of [K8](K8.md).
 
-**Test:** `src/cp/rows_and_ids_test.cc`, `AnEarlyHostGetsItsRowAlthoughTheNotesWereLost`, and `tests/test_early_hosts.py`.
+**Test:** `src/cp/rows_and_ids_test.cc`, `AnEarlyHostGetsItsRowAlthoughTheNotesWereLost`, and `tests/model/test_early_hosts.py`.
 
 **Cost:** That one round also fetches the rows that those bins name.
 

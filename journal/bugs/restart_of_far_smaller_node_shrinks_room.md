@@ -18,4 +18,4 @@ At the limits above it passed now and then, and so failed CI. The root's rise in
 From 122 MB up it planned with 534 to 602 MB after the restart, and refused for good. At 113 MB, twice, it planned with about the 523 MB at which a refusal begins, and took batches between refusals.
 With limits of 460, 460 and 235 MB the refusal lasted in 9 of 9 runs, and 2 of 2 runs with no restart passed. It still rests on measured memory, so a pass is no error.
 
-**How it ended:** Fixed in 0.6.0 by [prices and budgets](../memory-budgets.md). The room follows from the members' limits, whoever is spared, and a rise is no longer learnt. The test is now an ordinary one in `tests/test_memory_budgets.py`.
+**How it ended:** Fixed in 0.6.0 by [prices and budgets](../memory-budgets.md). The room follows from the members' limits, whoever is spared, and a rise is no longer learnt. The test is now an ordinary one in `tests/memory/test_memory_budgets.py`.

@@ -11,4 +11,4 @@ an attempt that spares it again. It drops its share, and the others rebuild the 
 
 A small node that always had tiles keeps them. Sparing it would let the tensor outgrow the room for a failure that the cluster has had from its start.
 
-**Test:** `test_a_small_member_gives_back_the_tiles_that_fill_it` in `tests/test_room_for_failures.py`, and `src/cluster/leader/capacity_test.cc`.
+**Test:** `test_a_small_member_gives_back_the_tiles_that_fill_it` in `tests/memory/test_room_for_failures.py`, and `src/cluster/leader/capacity_test.cc`.

@@ -12,4 +12,4 @@ and judged that by the width of its tiles. Tiles are dealt by their cells, and a
 
 **Cost:** The older bug is open again.
 
-**Test:** `test_batches_are_taken_after_the_restart_of_a_smaller_node` in `tests/test_room_of_absent_nodes.py`.
+**Test:** `test_batches_are_taken_after_the_restart_of_a_smaller_node` in `tests/memory/test_room_of_absent_nodes.py`.

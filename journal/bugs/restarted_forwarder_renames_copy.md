@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_a_copy_keeps_its_name_when_its_forwarder_restarts` in `tests/test_lineage.py`
+**Test:** `test_a_copy_keeps_its_name_when_its_forwarder_restarts` in `tests/backup/test_lineage.py`

@@ -9,7 +9,7 @@ date.
 
 **Fix:** At protocol 5 a node rewrites its control file in format 3, which 0.4.0 refuses before it writes.
 
-**Tests:** `test_the_control_files_shut_the_last_release_out_once_it_cannot_return` in `tests/test_previous_protocol.py`,
+**Tests:** `test_the_control_files_shut_the_last_release_out_once_it_cannot_return` in `tests/upgrade/test_previous_protocol.py`,
 and `Witnesses.NorIsAStartThatRefusedTheFormatAndLeftAnEmptyWitness`.
 
 **Cost:** One more write of the snapshot, once.

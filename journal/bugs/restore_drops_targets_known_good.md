@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_a_restore_keeps_both_known_good_lists` in `tests/test_lineage.py`
+**Test:** `test_a_restore_keeps_both_known_good_lists` in `tests/backup/test_lineage.py`

@@ -11,4 +11,4 @@ If they differ, it matches the file against the receipts again.
 
 **Cost:** One request for `/v1/cluster` whenever a followed file grows. After a resume that lost nothing, each followed file is read once more when it grows. Release 0.4.0 shows no ids, so only the 16 chains tell there.
 
-**Test:** `test_a_lost_part_is_sent_although_the_cluster_has_many_later_ones` in `tests/test_ingest_restores.py`.
+**Test:** `test_a_lost_part_is_sent_although_the_cluster_has_many_later_ones` in `tests/ingest/test_ingest_restores.py`.

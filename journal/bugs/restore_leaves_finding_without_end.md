@@ -12,6 +12,6 @@ A forgotten end takes a forgotten id. The others take ids from the middle of the
 
 **Cost:** A line on disk for each open finding. A comparison reads all kept events.
 
-**Tests:** `test_a_webhook_hears_what_a_restore_undoes` in `tests/test_lineage.py`, and `test_each_finding_ends_once_although_an_end_is_forgotten` in `tests/test_delivery.py`
+**Tests:** `test_a_webhook_hears_what_a_restore_undoes` in `tests/backup/test_lineage.py`, and `test_each_finding_ends_once_although_an_end_is_forgotten` in `tests/alerts/test_delivery.py`
 
 **A second cause:** If the cluster was resumed after its backup, and the forwarder was stopped during the restore, no id of the restored cluster named the last bookmark. A bookmark now has its lineage. A forwarder that starts looks for the last one written under the same name, and goes on as if it had kept running. The case `True-True` of the first test shows it.

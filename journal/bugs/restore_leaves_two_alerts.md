@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_alerts_and_a_pipe_go_on_through_a_restore` in `tests/test_lineage.py`, and `test_no_client_takes_a_new_cluster_for_the_old_one`
+**Test:** `test_alerts_and_a_pipe_go_on_through_a_restore` in `tests/backup/test_lineage.py`, and `test_no_client_takes_a_new_cluster_for_the_old_one`

@@ -10,4 +10,4 @@
 
 **Cost:** A book and a record at protocol level 7.
 
-**Test:** `test_alerts_and_a_pipe_go_on_through_a_restore` in `tests/test_lineage.py`
+**Test:** `test_alerts_and_a_pipe_go_on_through_a_restore` in `tests/backup/test_lineage.py`

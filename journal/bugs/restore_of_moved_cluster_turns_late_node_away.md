@@ -9,7 +9,7 @@
 **Fix:** The folder notes the list with which it has caught up (`peers-CHECKSUM-INDEX`). A node that is where its log says takes nothing more from that list.
 A list that differs, or has `--moved` for the first time, counts as before.
 
-**Test:** `test_a_restore_in_place_forgets_no_replacement_since_a_move` in `tests/test_copies.py`.
+**Test:** `test_a_restore_in_place_forgets_no_replacement_since_a_move` in `tests/backup/test_copies.py`.
 
 **Cost:** A second move to the very same list looks like a restore in place to a node that keeps its address. The operator must delete the note for that.
 

@@ -9,6 +9,6 @@
 **Fix:** New components and findings take their ids from the number that versions jumped to. See
 [restores.md](../restores.md).
 
-**Test:** `test_every_number_rises_whichever_backup_is_restored` in `tests/test_backup.py`.
+**Test:** `test_every_number_rises_whichever_backup_is_restored` in `tests/backup/test_backup.py`.
 
 **Cost:** Ids have 16 digits after a resume.

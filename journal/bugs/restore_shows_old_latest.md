@@ -8,6 +8,6 @@
 
 **Fix:** A confirmed `latest` waits up to 2 s for the first version after the jump, and then gets 503.
 
-**Test:** `Resumes.LatestAndResendsNameNoVersionFromBeforeTheJump`, and `tests/test_backup.py`.
+**Test:** `Resumes.LatestAndResendsNameNoVersionFromBeforeTheJump`, and `tests/backup/test_backup.py`.
 
 **Cost:** No confirmed `latest` during the recovery after a resume. Old versions can still be read by number.

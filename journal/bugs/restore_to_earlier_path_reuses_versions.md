@@ -8,6 +8,6 @@
 
 **Fix:** A copy is damaged whatever the witness says. See [restores.md](../restores.md).
 
-**Test:** `test_a_copy_is_seen_although_the_witness_matches` in `tests/test_backup.py`.
+**Test:** `test_a_copy_is_seen_although_the_witness_matches` in `tests/backup/test_backup.py`.
 
 **Cost:** Most folders copied to new disks at once, at the same paths, now need `tidecp resume`.

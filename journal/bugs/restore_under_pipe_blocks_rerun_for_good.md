@@ -15,5 +15,5 @@ It also looks before any batch that comes over half a second after the last look
 
 **Limit:** The look and the batch are two requests. A whole restore between them, as under a suspended `ingest`, can still leave a gap. A rerun then stops there, and counts nothing twice.
 
-**Tests:** In `tests/test_ingest_restores.py`: `test_a_rerun_completes_a_pipe_that_a_restore_stopped`, `test_a_rerun_completes_a_pipe_that_never_paused`,
+**Tests:** In `tests/ingest/test_ingest_restores.py`: `test_a_rerun_completes_a_pipe_that_a_restore_stopped`, `test_a_rerun_completes_a_pipe_that_never_paused`,
 `test_a_pipe_goes_on_if_a_rerun_has_sent_its_lost_rows` and `test_a_pipe_doubles_no_rows_that_a_rerun_has_sent_ahead_of_it`.

@@ -10,4 +10,4 @@
 
 **Cost:** A trial on most of the backup's machines gets a new client while the original is silent, even with half of its URLs or fewer. Nothing tells it from a restore after a disaster.
 
-**Test:** `test_a_restore_in_place_serves_a_client_that_names_a_former_member` and `test_a_restored_cluster_sends_no_client_to_its_own_trial` in `tests/test_trials.py`
+**Test:** `test_a_restore_in_place_serves_a_client_that_names_a_former_member` and `test_a_restored_cluster_sends_no_client_to_its_own_trial` in `tests/backup/test_trials.py`

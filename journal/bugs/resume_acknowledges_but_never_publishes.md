@@ -10,7 +10,7 @@
 enough fragments of every object. If they are known not to, batches get 429 with the cause. So they do if a worker's
 recoveries fail twice running on the stored data.
 
-**Test:** `test_a_resumed_cluster_that_lacks_fragments_refuses_and_says_why` in `tests/test_publishing.py`, and
+**Test:** `test_a_resumed_cluster_that_lacks_fragments_refuses_and_says_why` in `tests/model/test_publishing.py`, and
 `LimitsTest.NothingIsTakenWhileStoredDataCannotBeRead`.
 
 **Cost:** After a restart of all nodes, the first admission waits for their audits.

@@ -10,4 +10,4 @@
 
 **Not built:** letting the client follow a resume that has most of its machines. That strands it when two nodes shrink to one.
 
-**Test:** `test_idle_senders_go_on_after_a_resume_and_a_removal` in `tests/test_trials.py`
+**Test:** `test_idle_senders_go_on_after_a_resume_and_a_removal` in `tests/backup/test_trials.py`

@@ -9,7 +9,7 @@ MB.
 
 **Fix:** It takes only what fits the memory that a node does not plan with, and only if the refusal is for lack of room.
 
-**Test:** `test_a_new_bin_does_not_take_a_node_past_its_memory` in `tests/test_publishing.py`.
+**Test:** `test_a_new_bin_does_not_take_a_node_past_its_memory` in `tests/model/test_publishing.py`.
 
 **Cost:** "A batch a bin" holds only for batches that fit. The two promises could not both be kept for any size, and the
 window of a full cluster also moves by the clock.

@@ -11,7 +11,7 @@ was on.
 **Fix:** The workers open the window when retention ends or is lengthened, and a batch with old rows waits for that.
 Times are counted whenever there is a window. See [the decision](../agreed-retention.md).
 
-**Test:** `test_old_rows_are_stored_again_once_retention_is_ended_or_lengthened` in `tests/test_retention.py`.
+**Test:** `test_old_rows_are_stored_again_once_retention_is_ended_or_lengthened` in `tests/storage/test_retention.py`.
 
 **Cost:** Versions wait for one save at each such change, and `window_start` can go back to null. While nodes of 0.4.0
 are members the window stays, and the rows are counted.

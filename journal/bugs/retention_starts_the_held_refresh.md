@@ -12,4 +12,4 @@ Now the window is not checked at all under that refusal.
 
 The refusal begins only once a node knows its room, so [the window also waits for that](shorter_retention_at_upgrade_passes_limit.md).
 
-**Test:** `test_the_window_does_not_move_while_that_refresh_is_held_back` in `tests/test_previous_protocol.py`. Both cases failed before that other fix, and the shortened one after it too.
+**Test:** `test_the_window_does_not_move_while_that_refresh_is_held_back` in `tests/upgrade/test_previous_protocol.py`. Both cases failed before that other fix, and the shortened one after it too.

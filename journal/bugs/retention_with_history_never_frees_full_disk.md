@@ -10,4 +10,4 @@
 
 **Cost:** On a tight disk the window moves in several steps, each with a full refresh.
 
-**Test:** `test_a_new_history_frees_a_disk_with_no_room_for_a_second_copy` in `tests/test_history_room.py`.
+**Test:** `test_a_new_history_frees_a_disk_with_no_room_for_a_second_copy` in `tests/storage/test_history_room.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** Other content under another name, in the inode of such a file, is a new file.
 
-**Test:** `test_a_new_log_gets_the_inode_of_a_deleted_archive` in `tests/test_ingest_following.py`.
+**Test:** `test_a_new_log_gets_the_inode_of_a_deleted_archive` in `tests/ingest/test_ingest_following.py`.

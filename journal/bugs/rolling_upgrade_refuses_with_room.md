@@ -17,5 +17,5 @@ In every run of that scene the refresh then ran, and peaked at 387 to 423 MB.
 **What is left:** After the refresh a node plans with [what it measured](upgrade_misjudges_memory.md), with room for a failure, and that scene is at the edge of 700 MB. Most runs went on to refuse with "is near its memory limit", also three at 780 MB.
 In two that we traced, the first small batch raised one node's share from 9 to 13 MB with no new label. The measured rise is scaled by the share, so its need went from about 630 to 750 MB. We did not change that estimate. Such refusals are [a known issue](k21_three_small_nodes_refuse_for_good.md).
 
-**Test:** `test_tiles_that_a_node_held_for_its_peers_do_not_hold_back_that_refresh` in `tests/test_previous_protocol.py`, which waited in vain for the refresh without the fix.
+**Test:** `test_tiles_that_a_node_held_for_its_peers_do_not_hold_back_that_refresh` in `tests/upgrade/test_previous_protocol.py`, which waited in vain for the refresh without the fix.
 Also `DeadLabelsAddNothingToTheFirstRefreshAfterAnUpgrade` and `ShedsEvenAFewDeadLabelsOnRequest`.

@@ -20,4 +20,4 @@ So they were if the lines were equal, and the next log's last had no ending.
 
 In 2,000 folders of five other kinds, those with rows missing and exit 0 went from 109 to 108.
 
-**Tests:** `test_a_rotated_log_ends_in_the_cells_of_the_next` and `test_a_log_ends_in_the_cells_of_one_that_was_rotated_before_it` in `tests/test_ingest_short_logs.py`.
+**Tests:** `test_a_rotated_log_ends_in_the_cells_of_the_next` and `test_a_log_ends_in_the_cells_of_one_that_was_rotated_before_it` in `tests/ingest/test_ingest_short_logs.py`.

@@ -12,4 +12,4 @@
 
 **How it ended.** Refused, as before. The error asks for `--fields`, and no row is lost. A file in another folder may be another sensor's, with other columns.
 
-**Tests:** `test_a_later_run_asks_for_the_header_that_went_into_a_subfolder` in `tests/test_ingest_watching.py`.
+**Tests:** `test_a_later_run_asks_for_the_header_that_went_into_a_subfolder` in `tests/ingest/test_ingest_watching.py`.

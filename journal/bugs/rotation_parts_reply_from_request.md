@@ -29,4 +29,4 @@ Nor does it help where the reply ends the earlier file and its request begins th
 [memory of connections](../records-and-connections.md) therefore goes from file to file, and the pair counts once. With the later file alone, the two histories above have the same bytes.
 So have a file that ends with a reply whose request is yet to be written, and one that ends with an unanswered call. [The manual](../../docs/exporters.md#where-the-bytes-do-not-tell) states both.
 
-**Tests:** `RotationChangesNoCount` in `src/tools/parsers/reader_test.cc`, and `test_a_reply_that_rotation_parts_from_its_request_is_left_out` in `tests/test_exporter_records.py`.
+**Tests:** `RotationChangesNoCount` in `src/tools/parsers/reader_test.cc`, and `test_a_reply_that_rotation_parts_from_its_request_is_left_out` in `tests/exporters/test_exporter_records.py`.

@@ -47,4 +47,4 @@ The last two cannot be decided within a partition. `A:3000 > B:8080` with SYN an
 
 **A limit:** a plain feed that has rows for replies, and none but between like ports, counts both directions if they go to different partitions. Each partition then looks just like one of a feed of whole connections, which must count.
 
-**Test:** `tests/test_kafka_keys.py`.
+**Test:** `tests/kafka/test_kafka_keys.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** Such a line is a row if it has the header's width and an address, unless only the `#` spoils it.
 
-**Test:** `tests/test_exporters.py`, "a first field that starts like a comment" and "a row that is commented out".
+**Test:** `tests/exporters/test_exporters.py`, "a first field that starts like a comment" and "a row that is commented out".

@@ -23,9 +23,9 @@ To stop with an error is no safer. It would refuse every export whose first colu
 To comment a row out is an edit by hand, and `# ` with a blank is [never sent](hash_id_rows_vanish.md).
 
 **How it ended:** the two histories above have the same bytes and different right answers, so this is no longer listed as a bug. The line is a row, and
-[the manual](../../docs/exporters.md#where-the-bytes-do-not-tell) says so. The test that expected the other answer is gone, and `tests/test_exporters.py` holds this one.
+[the manual](../../docs/exporters.md#where-the-bytes-do-not-tell) says so. The test that expected the other answer is gone, and `tests/exporters/test_exporters.py` holds this one.
 
-**Reproduced** by a model writing tests of the open bugs. `ingest` stored each as a call: a row behind `#ops`, a Zeek record with only `ts`, `uid` and `id.*`, and a lone UDP reply between high ports. The first case contradicts one in `tests/test_exporters.py`, so both cannot pass.
+**Reproduced** by a model writing tests of the open bugs. `ingest` stored each as a call: a row behind `#ops`, a Zeek record with only `ts`, `uid` and `id.*`, and a lone UDP reply between high ports. The first case contradicts one in `tests/exporters/test_exporters.py`, so both cannot pass.
 
 **A limit.** All three count, since a lost call is worse than an extra one. Each has two histories with the same bytes:
 
@@ -35,7 +35,7 @@ To comment a row out is an edit by hand, and `# ` with a blank is [never sent](h
 | A Zeek record with only `ts`, `uid` and `id.*` | `jq` cut it from `conn.log` | It is from `ntlm.log`, with every other field unset |
 | One UDP row from port 50000 to port 50051 | It is a call that nobody answered | It is a reply whose request no log has |
 
-**Test:** `test_a_row_that_may_be_a_call_counts` in `tests/test_exporter_fields.py`. It replaces `test_only_calls_are_stored`, which was expected to fail and wanted the opposite of `tests/test_exporters.py`.
+**Test:** `test_a_row_that_may_be_a_call_counts` in `tests/exporters/test_exporter_fields.py`. It replaces `test_only_calls_are_stored`, which was expected to fail and wanted the opposite of `tests/exporters/test_exporters.py`.
 
 **A fix for the reply was built, and undone.** The unanswered calls of a log's last 256 rows went on [the shelf](../forgotten-connections.md#the-shelf), for the next log to look up. 25 existing tests of `ingest` then failed, among them `ThePartsOfAJoinGiveTheEntriesThatTheyGaveAlone`, and so did the new test of two logs sent in turn. Neither was traced, so the idea is not disproved.
 A reply whose request is in no log equals an unanswered call, so nothing can mend that case. The bare Zeek record equals a trimmed `conn` row, and only a stored table of every `uid` could tie it to the other log's.

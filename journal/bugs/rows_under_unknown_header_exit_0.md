@@ -10,7 +10,7 @@ JSON lines after a table were even taken for headers, and counted nowhere.
 **Fix:** Under such a header, any line with two addresses fails the file. A header of another width or separator, one that is a comment,
 and a part in another format are noticed by the broken row under them. The file then fails, and the rest of it is still sent.
 
-**Test:** `test_a_part_of_a_join_that_cannot_be_read_fails_its_file` in `tests/test_exporters.py`.
+**Test:** `test_a_part_of_a_join_that_cannot_be_read_fails_its_file` in `tests/exporters/test_exporters.py`.
 
 **Cost:** Such files now end with exit 1.
 

@@ -8,6 +8,6 @@
 
 **Fix:** Each start makes a new seal, and any record of another marks a copy. See [restores.md](../restores.md).
 
-**Test:** `test_a_restore_in_place_is_seen_after_a_reboot` in `tests/test_backup.py`.
+**Test:** `test_a_restore_in_place_is_seen_after_a_reboot` in `tests/backup/test_backup.py`.
 
 **Cost:** Five syncs at each start.

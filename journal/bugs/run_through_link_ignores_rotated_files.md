@@ -8,4 +8,4 @@
 
 **Fix:** Every run looks there. In a run without `--follow`, a link to a rotated file belongs to that file's log, unless the link is itself named as rotated from a file beside it.
 
-**Test:** `test_a_run_through_a_link_sees_the_rotated_files` and `test_a_link_in_a_folder_does_not_part_a_log` in `tests/test_ingest_watching.py`.
+**Test:** `test_a_run_through_a_link_sees_the_rotated_files` and `test_a_link_in_a_folder_does_not_part_a_log` in `tests/ingest/test_ingest_watching.py`.

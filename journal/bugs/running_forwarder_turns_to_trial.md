@@ -10,4 +10,4 @@
 
 **Cost:** A restore after a disaster gets the forwarder only if it gets the senders too, however long it was empty.
 
-**Test:** `test_a_forwarder_leaves_a_new_cluster_that_becomes_a_trial` in `tests/test_trials.py`
+**Test:** `test_a_forwarder_leaves_a_new_cluster_that_becomes_a_trial` in `tests/backup/test_trials.py`

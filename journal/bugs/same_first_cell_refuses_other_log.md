@@ -9,6 +9,6 @@
 **Fix:** A first entry that differs only in a count from the last field makes a rival, unless later batches match, or another
 column gives the count that was sent.
 
-**Test:** `tests/test_ingest_matching.py`, `test_tensor_files_that_begin_at_one_index`.
+**Test:** `tests/ingest/test_ingest_matching.py`, `test_tensor_files_that_begin_at_one_index`.
 
 **Cost:** None.

@@ -9,6 +9,6 @@
 **Fix:** The recipe copies to a new folder, syncs it and renames it. A node refuses a restored folder that has another
 inside, since such backups exist.
 
-**Test:** `tests/test_backup.py`, which runs the manual's own lines.
+**Test:** `tests/backup/test_backup.py`, which runs the manual's own lines.
 
 **Cost:** The backup disk holds two backups.

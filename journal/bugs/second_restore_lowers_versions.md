@@ -8,6 +8,6 @@
 
 **Fix:** Numbers follow the clock alone. See [restores.md](../restores.md).
 
-**Test:** `Skip.*`, and `test_every_number_rises_whichever_backup_is_restored` in `tests/test_backup.py`.
+**Test:** `Skip.*`, and `test_every_number_rises_whichever_backup_is_restored` in `tests/backup/test_backup.py`.
 
 **Cost:** A resume that closely follows another may have to wait.

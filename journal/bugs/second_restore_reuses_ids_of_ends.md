@@ -10,4 +10,4 @@
 
 **Cost:** There are 500 million distances. Two restores that each undo n findings overlap with a chance of about n in 250 million.
 
-**Test:** `test_each_restore_of_one_backup_has_ends_of_its_own` in `tests/test_lineage.py`
+**Test:** `test_each_restore_of_one_backup_has_ends_of_its_own` in `tests/backup/test_lineage.py`

@@ -9,7 +9,7 @@
 **Fix:** They follow it much faster while a cluster is young, and a resume that comes before the clock has earned a billion gets 503 with the seconds to wait.
 See [restores.md](../restores.md#numbers). Both checkers have their thresholds back.
 
-**Tests:** `Skip.EachResumeJumpsABillionAndAscendsWhicheverBackupItTakes`, and `test_each_of_several_resumes_jumps_a_billion_and_an_older_backup_still_passes_them` in `tests/test_backup.py`.
+**Tests:** `Skip.EachResumeJumpsABillionAndAscendsWhicheverBackupItTakes`, and `test_each_of_several_resumes_jumps_a_billion_and_an_older_backup_still_passes_them` in `tests/backup/test_backup.py`.
 
 **Cost:** That wait, which is at most a minute in a cluster's first year.
 

@@ -9,6 +9,6 @@
 **Fix:** A resume among upgraded nodes commits `Renumber`, which follows the clock at any protocol. See [restores.md](../restores.md#numbers).
 
 **Test:** `Skip.AnAbsentMemberOfAnOlderReleaseHoldsNoNumberBack`, `Skip.BesideAnOlderReleaseTheNumbersStayNearTheClock`, and
-`test_a_backup_of_a_release_follows_the_clock_with_a_node_away` in `tests/test_backup.py`.
+`test_a_backup_of_a_release_follows_the_clock_with_a_node_away` in `tests/backup/test_backup.py`.
 
 **Still open:** A resume in which a running node of 0.4.0 takes part follows that release's rule.

@@ -8,4 +8,4 @@
 
 **Fix:** `up` locks it first.
 
-**Test:** `tests/test_up.py`, `test_a_second_up_harms_nothing`.
+**Test:** `tests/operations/test_up.py`, `test_a_second_up_harms_nothing`.

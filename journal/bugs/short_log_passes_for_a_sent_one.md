@@ -52,4 +52,4 @@ To find those rows, a rerun would have to trust matches that are more often chan
 
 **How it ended.** Partly right, partly refused, and partly two readings. With [the cursor](../cursor.md), a rerun sends nothing again. A short file that is the start of a sent log is refused when it comes alone, and so is a file that ends with all of a one-row log. A file that is the start of another given file, or that ends with all the distinct rows of an older short log, has [two readings](../cursor.md#bytes-with-two-readings).
 
-**Tests:** `tests/test_ingest_short_logs.py`, and `test_a_short_log_that_equals_the_start_of_another_is_refused_until_it_goes_by_name` in `tests/test_ingest_chance.py`.
+**Tests:** `tests/ingest/test_ingest_short_logs.py`, and `test_a_short_log_that_equals_the_start_of_another_is_refused_until_it_goes_by_name` in `tests/ingest/test_ingest_chance.py`.

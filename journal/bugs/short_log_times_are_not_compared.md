@@ -33,5 +33,5 @@ The other two lacked 6 and 4 rows and now lack none, but have 1 and 2 more rows 
 - A log is first sent without the short file, and then with it. The second run sends the rows that were left out, but also those behind them, which [went on the short log's chain](short_log_passes_for_a_sent_one.md).
   This fix extends that to chains of under 8 entries with a receipt of several before the last, where the rows stayed lost before.
 
-**Tests:** in `tests/test_ingest_short_logs.py`, the two `test_a_follower_has_finished_*` and `test_a_log_has_the_cells_of_a_short_one_that_was_sent_in_several_runs`. Expected to fail are
+**Tests:** in `tests/ingest/test_ingest_short_logs.py`, the two `test_a_follower_has_finished_*` and `test_a_log_has_the_cells_of_a_short_one_that_was_sent_in_several_runs`. Expected to fail are
 `test_a_log_grows_into_the_cells_of_a_short_one_that_was_sent_in_two_runs`, `test_a_joined_part_is_not_at_hand_but_a_log_with_its_cells_at_other_times_is` and `test_a_log_with_the_cells_of_a_short_one_is_sent_alone_and_then_with_it`.

@@ -16,5 +16,5 @@ If the owed refresh is due by then, it goes first, and expiry is a second one.
 
 **What is left:** Both wait for a time, not for an answer. A refusal that takes longer than the pause to be recorded comes too late. The tester saw it take 0.3 s.
 
-**Test:** `test_a_window_that_the_upgrade_shortens_moves_only_after_a_pause` in `tests/test_previous_protocol.py`. Without the fix the window moved 1.4 and 1.7 s after the node's start.
+**Test:** `test_a_window_that_the_upgrade_shortens_moves_only_after_a_pause` in `tests/upgrade/test_previous_protocol.py`. Without the fix the window moved 1.4 and 1.7 s after the node's start.
 It checks the wait and not the peak, which on a busy machine would depend on that race.

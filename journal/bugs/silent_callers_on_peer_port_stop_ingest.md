@@ -10,5 +10,5 @@
 are closed after a short grace, and the rest wait in the kernel's backlog. Closing with no grace would let a crowd of
 true members cut each other's handshakes.
 
-**Test:** `tests/test_guards.py`, `test_strangers_on_the_peer_port_leave_a_node_its_descriptors`, with silent callers
+**Test:** `tests/access/test_guards.py`, `test_strangers_on_the_peer_port_leave_a_node_its_descriptors`, with silent callers
 and with those that stop after the preamble.

@@ -10,4 +10,4 @@
 
 **Cost:** As for [skip_gaps_drops_unread_messages](skip_gaps_drops_unread_messages.md).
 
-**Test:** `test_a_partition_is_read_on_from_where_it_forks` in `tests/test_kafka_gaps.py`. Also `src/tools/kafka/landmarks_test.cc`.
+**Test:** `test_a_partition_is_read_on_from_where_it_forks` in `tests/kafka/test_kafka_gaps.py`. Also `src/tools/kafka/landmarks_test.cc`.

@@ -10,4 +10,4 @@
 
 **Cost:** Cursors grow from about 60 characters to up to 1,024.
 
-**Test:** `test_a_partition_is_read_on_from_where_it_forks` in `tests/test_kafka_gaps.py`.
+**Test:** `test_a_partition_is_read_on_from_where_it_forks` in `tests/kafka/test_kafka_gaps.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** One batch a gap.
 
-**Test:** `test_a_gap_that_was_skipped_stays_skipped` in `tests/test_kafka_gaps.py`.
+**Test:** `test_a_gap_that_was_skipped_stays_skipped` in `tests/kafka/test_kafka_gaps.py`.

@@ -10,4 +10,4 @@
 
 **Fix:** The consumer goes back to the last landmark that is still there, and stores the rows of the doubted offsets as [unsure](../unproven-rows.md). Its cursor has the end of those offsets until it has passed them, so a restart in between changes nothing.
 
-**Test:** `test_no_unread_message_is_skipped_behind_a_truncation` in `tests/test_kafka_gaps.py`.
+**Test:** `test_no_unread_message_is_skipped_behind_a_truncation` in `tests/kafka/test_kafka_gaps.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** A listing also carries the ended findings that the cluster remembers.
 
-**Test:** `test_alerts_are_renewed_although_no_version_outlasts_a_page` in `tests/test_delivery.py`
+**Test:** `test_alerts_are_renewed_although_no_version_outlasts_a_page` in `tests/alerts/test_delivery.py`

@@ -8,6 +8,6 @@
 
 **Fix:** [A version lists only the workers that take tiles](../room-for-a-minority.md#small-members), and one of those stores pinned rows. In the script it peaks at 35 of 100 MB.
 
-**Test:** `CapacityTest.ASparedWorkerHoldsNoRowsAndAnOwnerIsNeverSpared`, and the first test in `tests/test_room_for_failures.py`.
+**Test:** `CapacityTest.ASparedWorkerHoldsNoRowsAndAnOwnerIsNeverSpared`, and the first test in `tests/memory/test_room_for_failures.py`.
 
 **Cost:** If only one node has tiles, rows that are not pinned cannot be read while it is down.

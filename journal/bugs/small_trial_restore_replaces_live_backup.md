@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_a_trial_that_keeps_less_leaves_the_backup` in `tests/test_lineage.py`
+**Test:** `test_a_trial_that_keeps_less_leaves_the_backup` in `tests/backup/test_lineage.py`

@@ -10,4 +10,4 @@
 
 **Cost:** One request for metadata every 3 s.
 
-**Test:** `test_a_partition_that_is_gone_is_a_gap` in `tests/test_kafka_gaps.py`.
+**Test:** `test_a_partition_that_is_gone_is_a_gap` in `tests/kafka/test_kafka_gaps.py`.

@@ -18,4 +18,4 @@
 | `truncate -s0 f; touch -m f` | `echo row >>f; truncate -s0 f` |
 | The rotator truncates and writes a header. The writer adds a row | The writer adds a row. The rotator truncates. The writer adds a header and a row at once |
 
-**Test:** `test_a_rotator_may_write_the_new_header` in `tests/test_ingest_watching.py`, and the two below it.
+**Test:** `test_a_rotator_may_write_the_new_header` in `tests/ingest/test_ingest_watching.py`, and the two below it.

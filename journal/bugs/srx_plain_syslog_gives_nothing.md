@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** "srx's plain syslog" in `tests/test_syslog.py`.
+**Test:** "srx's plain syslog" in `tests/exporters/test_syslog.py`.

@@ -9,4 +9,4 @@
 **Fix:** Only the leader gives ids. An id that was taken from a caller is checked with the contacts until the node has a
 log.
 
-**Test:** `tests/test_joining.py`, `test_an_emptied_member_learns_its_id_from_a_caller`.
+**Test:** `tests/operations/test_joining.py`, `test_an_emptied_member_learns_its_id_from_a_caller`.

@@ -8,6 +8,6 @@
 
 **Fix:** [Staleness across restarts](../staleness-across-restarts.md).
 
-**Test:** `tests/test_versions.py`, `test_a_pin_and_its_staleness_outlast_a_restart_of_all`.
+**Test:** `tests/api/test_versions.py`, `test_a_pin_and_its_staleness_outlast_a_restart_of_all`.
 
 **Cost:** A small file, written every 2 s at most.

@@ -12,4 +12,4 @@ That took the absent node to need as much as this one, for the same share.
 
 **Cost:** The older bug is open again.
 
-**Test:** `test_batches_are_taken_while_a_smaller_node_is_stopped` in `tests/test_room_of_absent_nodes.py`.
+**Test:** `test_batches_are_taken_while_a_smaller_node_is_stopped` in `tests/memory/test_room_of_absent_nodes.py`.

@@ -11,4 +11,4 @@ A last visit that sends them would be a guess: the other log may be in the middl
 
 **Cost:** Such a stop exits with 1, although nothing is lost.
 
-**Test:** `test_a_follower_is_stopped_at_a_row_that_begins_another_log` in `tests/test_ingest_chance.py`.
+**Test:** `test_a_follower_is_stopped_at_a_row_that_begins_another_log` in `tests/ingest/test_ingest_chance.py`.

@@ -10,4 +10,4 @@
 
 **Not done:** To excuse all rows that are being compared with a receipt would hide an edited file, whose rows are not sent.
 
-**Test:** `test_a_follower_is_stopped_before_it_has_read_the_end_of_a_sent_log` in `tests/test_ingest_chance.py`.
+**Test:** `test_a_follower_is_stopped_before_it_has_read_the_end_of_a_sent_log` in `tests/ingest/test_ingest_chance.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** a stop may take up to a minute. A second signal still ends it at once.
 
-**Test:** `test_a_stopped_follower_goes_on_while_batches_are_acknowledged` in `tests/test_ingest_pipes.py`.
+**Test:** `test_a_stopped_follower_goes_on_while_batches_are_acknowledged` in `tests/ingest/test_ingest_pipes.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** A follower that stops refuses each file that has only broken rows so far, with the cause, and exits 1.
 
-**Test:** `test_a_stopped_follower_fails_for_a_file_with_only_broken_rows` in `tests/test_ingest_rotation.py`.
+**Test:** `test_a_stopped_follower_fails_for_a_file_with_only_broken_rows` in `tests/ingest/test_ingest_rotation.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** a reply between like ports counts as a request if the stop comes before its request, as at the end of any log.
 
-**Test:** `test_a_stopped_follower_sends_the_rows_that_wait` in `tests/test_ingest_pipes.py`.
+**Test:** `test_a_stopped_follower_sends_the_rows_that_wait` in `tests/ingest/test_ingest_pipes.py`.

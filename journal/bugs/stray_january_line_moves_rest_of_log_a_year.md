@@ -10,4 +10,4 @@
 
 **Cost:** A log that is silent from November or earlier until January 1 has that one day in the old year.
 
-**Test:** `test_a_stray_date_does_not_move_the_dates_after_it` in `tests/test_syslog.py`.
+**Test:** `test_a_stray_date_does_not_move_the_dates_after_it` in `tests/exporters/test_syslog.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** Outside a rotation, a January file that was written over three days after its last flow is not moved to the next year.
 
-**Test:** `test_a_stray_last_line_does_not_move_the_next_file` and its two neighbours in `tests/test_syslog.py`.
+**Test:** `test_a_stray_last_line_does_not_move_the_next_file` and its two neighbours in `tests/exporters/test_syslog.py`.

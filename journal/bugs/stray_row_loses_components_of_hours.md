@@ -10,4 +10,4 @@
 
 **Cost:** None known.
 
-**Test:** `test_a_stray_row_costs_no_hour_of_a_backlog_its_components` in `tests/test_history.py`.
+**Test:** `test_a_stray_row_costs_no_hour_of_a_backlog_its_components` in `tests/storage/test_history.py`.

@@ -7,7 +7,7 @@
 - **Wrong guess:** That this was all. The new property test then ended a scan whose long attack on a minority of its hosts left too few others. A scan now passes for a monitor or a job only if most of its fibres do.
 - **Cost:** A scan that loses labels to expiry is counted again once, which was not timed. Ordinary use of a target that begins after the scan counts among its flows.
 - **What was left:** [The flows of an attack after a sweep of several ports](attack_after_two_port_sweep_is_uncounted.md).
-- **Test:** `Held.AScanKeepsItsSourcesAndTargetsWhateverTrafficFollows`, whose first form failed for 54 of 60 seeds before. Also `Held.ANarrowSweepStaysThroughALongAttackOnSomeOfItsHosts`, `Held.ASweepKeepsItsEndInTheNextBlock` and `tests/test_held_scans.py`.
+- **Test:** `Held.AScanKeepsItsSourcesAndTargetsWhateverTrafficFollows`, whose first form failed for 54 of 60 seeds before. Also `Held.ANarrowSweepStaysThroughALongAttackOnSomeOfItsHosts`, `Held.ASweepKeepsItsEndInTheNextBlock` and `tests/findings/test_held_scans.py`.
 
 ## False alarms
 

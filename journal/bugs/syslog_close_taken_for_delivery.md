@@ -10,6 +10,6 @@
 
 **Cost:** An event that follows another by a few seconds waits up to 6.5 s. A forwarder that stops within that time repeats the lines. A backlog still goes at full speed.
 
-**Test:** `test_a_balancers_own_close_is_no_delivery_to_syslog` in `tests/test_delivery.py`
+**Test:** `test_a_balancers_own_close_is_no_delivery_to_syslog` in `tests/alerts/test_delivery.py`
 
 **What failed:** The first fix wrote later events to the connection on trial, to spare them the wait. The script still lost them: its relay does not notice that its server has gone, and swallowed them. A connection now takes lines only while they come without a pause.

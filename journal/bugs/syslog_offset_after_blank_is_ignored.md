@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** "offsets" in `tests/test_syslog.py`.
+**Test:** "offsets" in `tests/exporters/test_syslog.py`.

@@ -10,6 +10,6 @@
 
 **Cost:** Such a server gets the first lines twice.
 
-**Test:** `test_a_syslog_server_that_always_closes_late_gets_later_events` in `tests/test_delivery.py`
+**Test:** `test_a_syslog_server_that_always_closes_late_gets_later_events` in `tests/alerts/test_delivery.py`
 
 **What stays:** A balancer with no server, whose only timeout counts from our close, looks like a slow server.

@@ -9,4 +9,4 @@ Beside a process that searched every 10 ms, the owner of a block could not bind 
 
 **Fix:** It binds the first port first, and there are 75 blocks. The owner then failed in none of 5,513 tries.
 
-**Test:** `tests/test_ports.py`.
+**Test:** `tests/operations/test_ports.py`.

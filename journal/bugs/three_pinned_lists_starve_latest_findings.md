@@ -13,6 +13,6 @@ waited held the four threads for long lists.
 limit, up to 1 GiB, a cached list waits for no other, and one failure answers all who wait.
 
 **Test:** `AtLevel.PinsKeepStoredFindingsInTheBookOnlyWhileTheyFit`, and `test_a_lone_survivor_reads_pinned_findings`
-in `tests/test_pinned_findings.py`. The size of the cache has no test of its own; the finder's script passes.
+in `tests/findings/test_pinned_findings.py`. The size of the cache has no test of its own; the finder's script passes.
 
 **Cost:** Readers of more forgotten lists than the cache holds still take turns.

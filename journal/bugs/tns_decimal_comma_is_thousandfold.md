@@ -9,4 +9,4 @@
 **Fix:** A value with a comma that reads both ways is a broken row, as in a batch. A `#` or `%` inside a number starts
 no comment.
 
-**Test:** `tests/test_exporters.py`, "a comma before three digits" and "infinity from windows".
+**Test:** `tests/exporters/test_exporters.py`, "a comma before three digits" and "infinity from windows".

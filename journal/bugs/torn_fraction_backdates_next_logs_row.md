@@ -8,4 +8,4 @@
 
 **Fix:** Two halves are not joined if that gives a fraction of ten digits or more, the second half begins with a whole time, and the rows around have no such fraction.
 
-**Test:** `test_the_stump_of_a_time_is_not_joined_to_the_next_logs_first_row` in `tests/test_ingest_chance.py`.
+**Test:** `test_the_stump_of_a_time_is_not_joined_to_the_next_logs_first_row` in `tests/ingest/test_ingest_chance.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** They are not joined if the row begins with an epoch time as long as that of the row above, and the join would make it longer. The stump is reported as broken.
 
-**Test:** `test_the_stump_of_a_time_is_not_joined_to_the_next_logs_first_row` in `tests/test_ingest_chance.py`.
+**Test:** `test_the_stump_of_a_time_is_not_joined_to_the_next_logs_first_row` in `tests/ingest/test_ingest_chance.py`.

@@ -10,7 +10,7 @@
 
 **Cost:** After a restore onto half of its URLs or fewer, the forwarder logs that and waits until it is restarted.
 
-**Test:** `test_an_outage_does_not_turn_a_forwarder_to_a_trial` in `tests/test_lineage.py`
+**Test:** `test_an_outage_does_not_turn_a_forwarder_to_a_trial` in `tests/backup/test_lineage.py`
 
 **A second cause:** A forwarder that started took the first URL that answered. A trial now [refuses a client that also names its original](../lineage.md#whose-place-is-it), whether or not that is up. `test_a_forwarder_does_not_start_at_a_trial` shows it.
 

@@ -8,6 +8,6 @@
 
 **Fix:** That counts only in a folder that was neither a founder's nor confirmed for other contacts. Any other goes on asking, and stops once a contact names another cluster.
 
-**Test:** `tests/test_second_history.py`, `test_join_stops_a_trial_of_three_although_the_contact_answers_late`.
+**Test:** `tests/failures/test_second_history.py`, `test_join_stops_a_trial_of_three_although_the_contact_answers_late`.
 
 **Cost:** None. They still serve until a contact answers, as a whole cluster that restarts must. A folder that 0.4.0 founded does not say so, and is trusted as before.

@@ -10,4 +10,4 @@
 
 **Cost:** A real restore on half of the machines or fewer needs `--take-over` once.
 
-**Test:** `test_a_trial_on_a_removed_machine_gets_no_rows_and_no_folder` in `tests/test_lineage.py`
+**Test:** `test_a_trial_on_a_removed_machine_gets_no_rows_and_no_folder` in `tests/backup/test_lineage.py`

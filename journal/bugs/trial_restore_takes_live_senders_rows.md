@@ -10,4 +10,4 @@
 
 **Cost:** One request to each known node before a move. A survivor of the lost cluster must be stopped first.
 
-**Test:** `test_a_trial_on_a_removed_machine_gets_no_rows_and_no_folder` in `tests/test_lineage.py`
+**Test:** `test_a_trial_on_a_removed_machine_gets_no_rows_and_no_folder` in `tests/backup/test_lineage.py`

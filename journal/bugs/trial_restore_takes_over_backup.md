@@ -10,4 +10,4 @@
 
 **Cost:** After a real restore at other addresses, that flag is needed once.
 
-**Test:** `test_a_trial_restore_gets_the_folder_only_if_told` in `tests/test_lineage.py`
+**Test:** `test_a_trial_restore_gets_the_folder_only_if_told` in `tests/backup/test_lineage.py`

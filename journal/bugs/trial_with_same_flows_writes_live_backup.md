@@ -12,4 +12,4 @@
 
 **Cost:** Such a run reads the whole folder.
 
-**Test:** `test_a_trial_with_the_same_flows_writes_nothing` in `tests/test_lineage.py`
+**Test:** `test_a_trial_with_the_same_flows_writes_nothing` in `tests/backup/test_lineage.py`

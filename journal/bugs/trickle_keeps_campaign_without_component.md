@@ -8,6 +8,6 @@
 
 **Fix:** Outside a backlog, one is also owed once a round has waited for it five times as long as that pause: 10 s in a small tensor.
 
-**Test:** `tests/test_idle.py`, with `trickle`.
+**Test:** `tests/model/test_idle.py`, with `trickle`.
 
 **Cost:** Under a slow stream, full refreshes may take up to a fifteenth of the time.

@@ -8,6 +8,6 @@
 
 **Fix:** Only a witness proves that.
 
-**Test:** `test_trust_in_reboots_does_not_hide_a_disk_that_has_moved` in `tests/test_copies.py`.
+**Test:** `test_trust_in_reboots_does_not_hide_a_disk_that_has_moved` in `tests/backup/test_copies.py`.
 
 **Cost:** Disks that are moved need a resume with that flag too.

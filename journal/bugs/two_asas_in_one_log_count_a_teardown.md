@@ -10,4 +10,4 @@
 
 **Cost:** As in 0.6.0, a later connection between the same ports whose `Built` was lost does not count.
 
-**Test:** `test_a_connection_counts_once_for_each_firewall_that_builds_it` in `tests/test_ingest_asa.py`.
+**Test:** `test_a_connection_counts_once_for_each_firewall_that_builds_it` in `tests/ingest/test_ingest_asa.py`.

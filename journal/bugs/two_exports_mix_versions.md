@@ -8,4 +8,4 @@
 
 **Fix:** An export locks the folder, and a second is refused.
 
-**Test:** `tests/test_clients.py`, `test_a_second_export_into_a_folder_is_refused`.
+**Test:** `tests/api/test_clients.py`, `test_a_second_export_into_a_folder_is_refused`.

@@ -8,4 +8,4 @@
 
 **Fix:** It waits 5 s for each, and gives up only at the end of a round of them all.
 
-**Test:** `tests/test_joining.py`, `test_frozen_contacts_only_delay_a_join`.
+**Test:** `tests/operations/test_joining.py`, `test_frozen_contacts_only_delay_a_join`.

@@ -8,6 +8,6 @@
 
 **Fix:** A scan's detail keeps the targets by which its fibres were counted, and a beacon's caller is held against the same targets.
 
-**Test:** `Lookalikes.OnlyAFibreThatAScanCountsIsNoBeacon`, and `tests/test_finding_rules.py`.
+**Test:** `Lookalikes.OnlyAFibreThatAScanCountsIsNoBeacon`, and `tests/findings/test_finding_rules.py`.
 
 **What is left:** A scan without its detail, as during an upgrade from 0.4.0, or with over 1 MiB of targets, is still judged by hosts and ports apart.

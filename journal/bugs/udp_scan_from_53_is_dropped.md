@@ -12,6 +12,6 @@
 
 **Still left out:** a scan of only ports from 32768 up, whose rows equal those of a client that asks one question again and again. So are one of under 20 probes, the first 20 of a slow one, one whose probes vary in size, and one in a log with no byte counts.
 
-**Tests:** `test_a_scan_with_a_payload_from_port_53_counts` and those below it in `tests/test_exporter_records.py`. `test_a_scan_of_ephemeral_ports_from_port_53_counts` is expected to fail.
+**Tests:** `test_a_scan_with_a_payload_from_port_53_counts` and those below it in `tests/exporters/test_exporter_records.py`. `test_a_scan_of_ephemeral_ports_from_port_53_counts` is expected to fail.
 
 **Fixed in 0.8.0.** What was left out is stored as [unsure rows](../unsure-rows.md), with its ports. It cannot count: `test_answers_whose_requests_took_another_route_are_no_scan` has the same rows as a scan of ephemeral ports.

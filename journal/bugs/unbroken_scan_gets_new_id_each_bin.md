@@ -11,7 +11,7 @@ shorter. The checker had the same mistake, and never required a new id.
 activity is new. It cannot across versions that it has not read, whose activity may have bridged the gap.
 
 **Test:** `Book.KeepsTheIdOfUnbrokenActivityInAWindowOfOneBin`, and
-`test_a_finding_gets_a_new_id_exactly_if_its_activity_is_new` in `tests/test_checker.py`.
+`test_a_finding_gets_a_new_id_exactly_if_its_activity_is_new` in `tests/checks/test_checker.py`.
 `Book.TakesActivityAWholeWindowLaterForNewBeforeTheOldHasExpired` asserted the wrong boundary, and moved by one bin.
 
 **Cost:** None.

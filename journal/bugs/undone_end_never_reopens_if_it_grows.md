@@ -10,4 +10,4 @@
 
 **Cost:** One that grows into a filter at that time may open twice.
 
-**Test:** `test_an_undone_end_reopens_a_finding_that_has_grown_since` in `tests/test_lineage.py`
+**Test:** `test_an_undone_end_reopens_a_finding_that_has_grown_since` in `tests/backup/test_lineage.py`

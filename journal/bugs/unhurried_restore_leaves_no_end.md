@@ -10,6 +10,6 @@
 
 **Cost:** None.
 
-**Test:** `test_each_restore_of_one_backup_has_ends_of_its_own[True]` in `tests/test_lineage.py`
+**Test:** `test_each_restore_of_one_backup_has_ends_of_its_own[True]` in `tests/backup/test_lineage.py`
 
 **What stays:** That memory does not outlast [a restart](restore_leaves_finding_without_end.md).

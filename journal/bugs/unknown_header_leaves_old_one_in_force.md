@@ -9,4 +9,4 @@
 **Fix:** A line of the table's width whose fields are distinct words fails the file there. Calling the later rows broken
 would have lost them with exit 0.
 
-**Test:** `tests/test_exporters.py`, `test_no_row_is_read_by_the_header_before_its_own`.
+**Test:** `tests/exporters/test_exporters.py`, `test_no_row_is_read_by_the_header_before_its_own`.

@@ -8,4 +8,4 @@
 
 **Fix:** Anything but one `chunked` over HTTP/1.1 gets 400. Every malformed request ends its connection.
 
-**Test:** `tests/test_guards.py`, `test_a_body_of_an_unknown_coding_is_no_request`.
+**Test:** `tests/access/test_guards.py`, `test_a_body_of_an_unknown_coding_is_no_request`.

@@ -8,4 +8,4 @@
 
 **Fix:** Both refusals go through `Intake::note_lack_of_room`.
 
-**Test:** `test_a_batch_that_is_refused_unread_gets_the_window_moving` in `tests/test_unread_batches.py`.
+**Test:** `test_a_batch_that_is_refused_unread_gets_the_window_moving` in `tests/ingest/test_unread_batches.py`.

@@ -12,4 +12,4 @@
 
 **Fix:** these fields, and their like in other exporters, [are read](../exporters-fields.md).
 
-**Test:** the cases of `tests/exporter_rows.py`, in `tests/test_exporter_fields.py` and `tests/test_exporter_upgrade.py`.
+**Test:** the cases of `tests/support/exporter_rows.py`, in `tests/exporters/test_exporter_fields.py` and `tests/exporters/test_exporter_upgrade.py`.

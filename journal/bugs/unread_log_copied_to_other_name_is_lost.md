@@ -15,4 +15,4 @@
 
 **How it ended.** Refused. When a followed log that had no rows changes, the watcher looks for a new file whose name is the log's with any ending, and which has rows that the log lacks. It names that file in an error. It does not send it, since it may have been made from rows that the log still has. A copy under an unrelated name has [two readings](../cursor.md#bytes-with-two-readings).
 
-**Tests:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/test_ingest_watching.py`.
+**Tests:** `test_a_log_with_no_rows_is_copied_under_an_unusual_name` in `tests/ingest/test_ingest_watching.py`.

@@ -32,4 +32,4 @@ No fix is possible. `...,61` with no line end is both a finished table's last ro
 
 **Cost:** A follower hears of every write in its logs' folders.
 
-**Tests:** `test_a_write_comes_just_before_the_truncation` and those below it in `tests/test_ingest_watching.py`, and `ADownloadInPartsMayTakeHours` in `src/tools/ingest/bytes_test.cc`.
+**Tests:** `test_a_write_comes_just_before_the_truncation` and those below it in `tests/ingest/test_ingest_watching.py`, and `ADownloadInPartsMayTakeHours` in `src/tools/ingest/bytes_test.cc`.

@@ -8,4 +8,4 @@
 
 **Fix:** It waits for SIGHUP only if that is not ignored.
 
-**Test:** `tests/test_up.py`, `test_a_hang_up_that_is_ignored_stops_nothing`.
+**Test:** `tests/operations/test_up.py`, `test_a_hang_up_that_is_ignored_stops_nothing`.

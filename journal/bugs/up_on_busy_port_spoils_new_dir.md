@@ -9,4 +9,4 @@ be.
 
 **Fix:** It binds every port once, before it starts a node or writes a file.
 
-**Test:** `tests/test_up.py`, `test_a_port_that_is_taken_is_named_and_spoils_nothing`.
+**Test:** `tests/operations/test_up.py`, `test_a_port_that_is_taken_is_named_and_spoils_nothing`.

@@ -9,4 +9,4 @@ never published.
 
 **Fix:** Without an operator's word, the empty folders and the members that were left behind must be a minority.
 
-**Test:** `tests/test_copies.py`, `test_a_copy_is_not_resumed_unasked_while_most_of_its_folders_are_missing`.
+**Test:** `tests/backup/test_copies.py`, `test_a_copy_is_not_resumed_unasked_while_most_of_its_folders_are_missing`.

@@ -9,7 +9,7 @@
 **Fix:** A node of `up` keeps a mark beside its folder, `node-N.company`. The mark is durable before the log names another voter, and goes once the node is
 caught up and alone again. While it is there, `up` does not resume a lone voter, and says why.
 
-**Test:** `tests/test_second_history.py`, `test_up_does_not_resume_a_lone_folder_from_before_its_cluster_grew`.
+**Test:** `tests/failures/test_second_history.py`, `test_up_does_not_resume_a_lone_folder_from_before_its_cluster_grew`.
 
 **Cost:** A backup of the lone time that is copied over DIR, without emptying it first, waits for `tidecp resume`.
 

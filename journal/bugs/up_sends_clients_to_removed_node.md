@@ -8,4 +8,4 @@
 
 **Fix:** As for [up_waits_in_silence](up_waits_in_silence.md). `cluster.json` and the last line have only members.
 
-**Test:** `tests/test_up.py`, `test_only_its_own_members_are_awaited_and_listed`.
+**Test:** `tests/operations/test_up.py`, `test_only_its_own_members_are_awaited_and_listed`.

@@ -8,4 +8,4 @@
 
 **Fix:** It is passed on only if its value is true.
 
-**Test:** `tests/test_up.py`, `test_a_switch_is_passed_on_with_its_value`.
+**Test:** `tests/operations/test_up.py`, `test_a_switch_is_passed_on_with_its_value`.

@@ -8,4 +8,4 @@
 
 **Fix:** It awaits the members that have one of its own addresses, and says what for.
 
-**Test:** `tests/test_up.py`, `test_only_its_own_members_are_awaited_and_listed`.
+**Test:** `tests/operations/test_up.py`, `test_only_its_own_members_are_awaited_and_listed`.

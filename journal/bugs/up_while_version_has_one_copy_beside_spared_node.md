@@ -13,4 +13,4 @@ That is the rule [after a removal](removal_then_stop_loses_version.md), and a se
 
 **Wrong guess:** That any version would show it. The first one after a node has left may be saved with the tensor, and a test of only that one passed without the fix.
 
-**Test:** `test_a_version_made_beside_only_a_small_member_is_not_lost_once_all_are_up` in `tests/test_room_for_failures.py`, and `TheOnlyHolderOfAVersionIsExposedOnceAnotherCanHoldRows` in `src/cluster/leader/removal_test.cc`.
+**Test:** `test_a_version_made_beside_only_a_small_member_is_not_lost_once_all_are_up` in `tests/memory/test_room_for_failures.py`, and `TheOnlyHolderOfAVersionIsExposedOnceAnotherCanHoldRows` in `src/cluster/leader/removal_test.cc`.

@@ -25,4 +25,4 @@ Meanwhile readers get the old release's last version, if the nodes have their ti
 
 **Wrong guess:** The same bit in `now.doubts`. It hid a doubt that was raised during the refresh, as `DoubtsRaisedWhileItRunsKeepTheGateClosed` showed.
 
-**Tests:** The last two of `tests/test_upgrade.py`, on folders that the real 0.4.0 wrote. Its model there has a fit of 0.128, where a refit has 0.140.
+**Tests:** The last two of `tests/upgrade/test_upgrade.py`, on folders that the real 0.4.0 wrote. Its model there has a fit of 0.128, where a refit has 0.140.

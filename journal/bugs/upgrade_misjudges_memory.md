@@ -22,4 +22,4 @@ This release holds fewer cells of that stream anyway: three nodes of 400 MB took
 
 **Wrong guess:** That a margin of a quarter is enough to ask for the refresh. With it one run of the three nodes peaked at 518 MB, though we did not see which rule started that refresh.
 
-**Test:** `test_an_upgraded_node_that_is_full_by_a_guess_has_a_refresh_measured` in `tests/test_previous_protocol.py`, and `AFullRefreshReplacesAGuess` with its neighbours in `src/intake/headroom_test.cc`.
+**Test:** `test_an_upgraded_node_that_is_full_by_a_guess_has_a_refresh_measured` in `tests/upgrade/test_previous_protocol.py`, and `AFullRefreshReplacesAGuess` with its neighbours in `src/intake/headroom_test.cc`.

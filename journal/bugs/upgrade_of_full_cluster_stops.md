@@ -8,4 +8,4 @@ Reasoned by the model that wrote [one release computes](../one-release-computes.
 - **After.** Every step ended with all nodes up and all 620,000 cells readable. No node passed 128 MB.
 - **Cost.** One more recovery in such an upgrade, and the disk for those files.
 - **Not changed.** A model of 0.4.0 must be searched again before any version, and that waits for a limit that has room for the search. The refusal says so.
-- **Tests.** `tests/test_full_upgrade.py`, and `AHalfTakesATensorThatItCannotHoldOnlyOnceAllAreUp`. That replaces `NoHalfTakesATensorThatItCannotHold`, which demanded the bug.
+- **Tests.** `tests/upgrade/test_full_upgrade.py`, and `AHalfTakesATensorThatItCannotHoldOnlyOnceAllAreUp`. That replaces `NoHalfTakesATensorThatItCannotHold`, which demanded the bug.

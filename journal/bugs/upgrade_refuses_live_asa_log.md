@@ -10,4 +10,4 @@
 
 **Cost:** Rows above the cursor stay as 0.6.0 sent them.
 
-**Test:** `test_a_log_that_0_6_0_read_otherwise_goes_on` in `tests/test_ingest_asa.py`.
+**Test:** `test_a_log_that_0_6_0_read_otherwise_goes_on` in `tests/ingest/test_ingest_asa.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** 0.4.0 did log the URL of each boot. Below protocol 5, a node whose last committed boot had its present URL is no clone.
 
-**Test:** `tests/test_previous_protocol.py`, `test_a_cluster_that_moved_before_its_upgrade_goes_on_after_a_reboot`.
+**Test:** `tests/upgrade/test_previous_protocol.py`, `test_a_cluster_that_moved_before_its_upgrade_goes_on_after_a_reboot`.
 
 **Cost:** None.

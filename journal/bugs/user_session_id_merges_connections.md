@@ -10,4 +10,4 @@
 
 **Cost:** Reports of one connection that have only such an id and the time of logging now each count. The case `unknown, with ids` had just those bytes, and now calls its column `Connection ID`.
 
-**Test:** The cases with a user's session in `tests/test_exporter_records.py`.
+**Test:** The cases with a user's session in `tests/exporters/test_exporter_records.py`.

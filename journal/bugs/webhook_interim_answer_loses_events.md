@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_an_interim_answer_is_not_taken_for_the_final_one` in `tests/test_delivery.py`
+**Test:** `test_an_interim_answer_is_not_taken_for_the_final_one` in `tests/alerts/test_delivery.py`

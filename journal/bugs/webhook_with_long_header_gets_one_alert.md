@@ -10,6 +10,6 @@
 
 **Cost:** None.
 
-**Test:** `test_a_200_counts_although_its_header_is_long` in `tests/test_delivery.py`
+**Test:** `test_a_200_counts_although_its_header_is_long` in `tests/alerts/test_delivery.py`
 
 **What stays:** A status line with no blank after its code breaks RFC 9112, and still counts as a failure.

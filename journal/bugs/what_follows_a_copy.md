@@ -16,6 +16,6 @@ what followed the copy got a chain apart. That lost rows or counted them twice:
 
 Stopping removes all four causes. The first log's opening is now also kept when another chain begins, so a join A B A is found where only B was sent before.
 
-**Tests:** `test_a_join_stops_at_a_copy` and `test_a_copy_of_a_new_log_is_found_behind_one_that_was_sent` in `tests/test_ingest_readings.py`.
+**Tests:** `test_a_join_stops_at_a_copy` and `test_a_copy_of_a_new_log_is_found_behind_one_that_was_sent` in `tests/ingest/test_ingest_readings.py`.
 
 **Cost:** New rows behind a copy wait until their log is sent by itself. A forwarder that begins at the top of its log again must start a new `ingest` too.

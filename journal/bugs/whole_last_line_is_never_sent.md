@@ -8,6 +8,6 @@
 
 **Fix:** A count seems cut only if it is the start of half of those above it.
 
-**Test:** `test_a_log_is_read_rightly` in `tests/test_exporters.py`.
+**Test:** `test_a_log_is_read_rightly` in `tests/exporters/test_exporters.py`.
 
 **What is left:** Port 80 among 8080s is still left for a later run.

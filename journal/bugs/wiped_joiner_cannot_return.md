@@ -9,4 +9,4 @@
 **Fix:** While it asks, the node listens on its peer port. If no contact can answer, it takes the id that a member calls
 it by.
 
-**Test:** `tests/test_joining.py`, `test_an_emptied_member_learns_its_id_from_a_caller`.
+**Test:** `tests/operations/test_joining.py`, `test_an_emptied_member_learns_its_id_from_a_caller`.

@@ -12,4 +12,4 @@
 
 **Cost:** With a numeric `--year`, each such file is sampled once or twice more, and has one more look-up.
 
-**Tests:** `test_the_year_goes_on_from_file_to_file` and the two below it in `tests/test_syslog.py`.
+**Tests:** `test_the_year_goes_on_from_file_to_file` and the two below it in `tests/exporters/test_syslog.py`.

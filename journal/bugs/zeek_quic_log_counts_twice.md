@@ -8,4 +8,4 @@
 
 **Fix:** It is no longer such a mark.
 
-**Test:** `tests/test_exporters.py`, "zeek's quic log".
+**Test:** `tests/exporters/test_exporters.py`, "zeek's quic log".

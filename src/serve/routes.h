@@ -41,7 +41,7 @@ inline Route open_in_trial(Route route) {
 }
 
 // For a route that keeps a bound caller to its sites, or that has nothing of any site. Add it to
-// tests/test_bound_tokens.py.
+// tests/access/test_bound_tokens.py.
 inline Route narrowed(Route route) {
   route.is_narrowed = true;
   return route;

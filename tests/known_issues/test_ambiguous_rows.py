@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from sensor import Site
-from trial import StartCluster, run
+from support.sensor import Site
+from support.trial import StartCluster, run
 
 pytestmark = pytest.mark.xfail(reason="a known issue")
 

@@ -4,10 +4,10 @@ from contextlib import suppress
 
 import pytest
 
-from machines import Machines, reboot
 from promises.nemesis import kill
-from test_lineage import ROW
-from test_trials import machines, retire
+from support.backup import ROW, retire
+from support.machines import Machines, reboot
+from support.upgrade import machines as machines
 from tidecp import Client, Error
 
 __all__ = ["machines"]

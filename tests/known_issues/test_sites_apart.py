@@ -3,10 +3,8 @@
 import pytest
 
 from promises.nemesis import eventually
-from test_bound_tokens import client_for
-from test_ledger import ask, put
-from test_networks import await_findings, port_scan
-from test_tokens import Secured, secured
+from support.access import Secured, await_findings, client_for, port_scan, secured
+from support.api import ask, put
 
 __all__ = ["secured"]
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)

@@ -5,11 +5,11 @@ from pathlib import Path
 import pytest
 
 from promises.cap import MIB, peak_bytes
-from test_cursor_memory import send_logs
-from test_ledger import put
-from test_long_refreshes import patternless
-from test_outage import settled
-from trial import StartCluster
+from support.api import put
+from support.failures import settled
+from support.ingest import send_logs
+from support.model import patternless
+from support.trial import StartCluster
 
 pytestmark = pytest.mark.xfail(reason="a known issue")
 

@@ -3,10 +3,10 @@
 import pytest
 
 from promises.nemesis import eventually
-from test_full_history import CELLS, HOURS, full_history
-from test_history import time_of
-from test_ledger import put, rows
-from trial import StartCluster
+from support.api import put, rows
+from support.full_history import CELLS, HOURS, full_history
+from support.history import time_of
+from support.trial import StartCluster
 
 pytestmark = pytest.mark.xfail(reason="a known issue")
 

@@ -21,7 +21,7 @@ from promises.client import Client
 from promises.nemesis import RELEASED_PORTS, Cluster, eventually, kill
 from promises.transport import Transport
 from promises.workload import Workload
-from trial import TIDECP, deliver, publish
+from support.trial import TIDECP, deliver, publish
 
 FLAGS = ("--rank", 8, "--threads", 1)
 WORKLOAD = Workload(batch_entries=400)

@@ -16,11 +16,11 @@ from pathlib import Path
 from promises.nemesis import RELEASED_PORTS, Cluster, eventually, kill
 from promises.workload import FIRST_HOUR
 from released.make import FLAGS, pack
-from test_access import make_keys, transport_for
-from test_ledger import ask, put, rows
-from test_outage import settled
-from test_triage import listed, scan
-from trial import TIDECP, tidecp
+from support.access import make_keys, transport_for
+from support.api import ask, put, rows
+from support.failures import settled
+from support.findings import listed, scan
+from support.trial import TIDECP, tidecp
 
 SETTINGS = ("--factors", "nonnegative", "--retain-hours", 4, "--history-hours", 100)
 SEALED_HOUR, OPEN_HOUR = 7, 8

@@ -15,7 +15,7 @@ from promises.client import Client
 from promises.nemesis import RELEASED_PORTS, Cluster, kill
 from promises.transport import Transport
 from released.make import FLAGS, WORKLOAD, pack
-from trial import TIDECP, publish
+from support.trial import TIDECP, publish
 
 
 def pin_a_new_version(cluster: Cluster, number: int) -> int:

@@ -17,9 +17,9 @@ from promises.nemesis import RELEASED_PORTS, Cluster, eventually, kill
 from promises.transport import Transport
 from promises.workload import FIRST_HOUR, HEADER
 from released.make import pack
-from test_room_for_failures import hosts
-from test_upgrade import PROMISED_FIT
-from trial import TIDECP, publish
+from support.memory import hosts
+from support.trial import TIDECP, publish
+from support.upgrade import PROMISED_FIT
 
 
 def day() -> str:

@@ -1,0 +1,74 @@
+"""A connection counts once, although separate runs send its records."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import eventually
+from support.exporter_rows import A, B, T, iso, nfdump
+from support.trial import TIDECP, StartCluster
+
+
+def stored_after(
+    start_cluster: StartCluster, folder: Path, *runs: tuple[Path, list[str]], sends_folder: bool = False
+) -> tuple[int, int]:
+    """The count and the unsure rows."""
+    cluster = start_cluster(1, rank=2)
+    url = cluster.urls[0]
+    for number, (program, rows) in enumerate(runs):
+        log = folder / "logs" / f"{number}.log"
+        log.parent.mkdir(exist_ok=True)
+        log.write_text("".join(f"{row}\n" for row in rows))
+        subprocess.run([program, "ingest", "--url", url, log.parent if sends_folder else log], check=True)
+
+    def is_current() -> bool:
+        latest = cluster.transport.get(f"{url}/v1/versions/latest")
+        return latest.status == 200 and not latest.json()["staleness"]["batches_behind"]
+
+    eventually("a version with every batch", is_current)
+    cells = cluster.transport.request("POST", f"{url}/v1/query", '{"from":0}').json()["rows"]
+    return sum(it["count"] for it in cells), sum(it["unsure"] for it in cells)
+
+
+def calls(router: str, ports: range) -> list[str]:
+    """Ten calls a second."""
+    return [
+        nfdump((A, it, B, 443), T + (it - ports.start) // 10, tcp_flags="...AP.SF", in_packets=9, ip4_router=router)
+        for it in ports
+    ]
+
+
+def test_a_flow_counts_once_though_each_routers_log_has_its_own_run(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    runs = ((TIDECP, calls(router, range(40000, 43000))) for router in ("10.9.9.1", "10.9.9.2"))
+    assert stored_after(start_cluster, tmp_path, *runs) == (3000, 0)
+
+
+def test_copies_that_the_first_run_had_no_room_to_list_are_unsure(start_cluster: StartCluster, tmp_path: Path) -> None:
+    runs = ((TIDECP, calls(router, range(40000, 50000))) for router in ("10.9.9.1", "10.9.9.2"))
+    count, unsure = stored_after(start_cluster, tmp_path, *runs)
+    assert count == 10_000
+    assert 0 < unsure < 10_000
+
+
+def test_routers_that_share_no_flow_stay_exact(start_cluster: StartCluster, tmp_path: Path) -> None:
+    first, second = calls("10.9.9.1", range(40000, 50000)), calls("10.9.9.2", range(50000, 60000))
+    assert stored_after(start_cluster, tmp_path, (TIDECP, first), (TIDECP, second)) == (20_000, 0)
+
+
+@pytest.mark.previous
+@pytest.mark.skipif("TIDECP_PREVIOUS" not in os.environ, reason="it needs release 0.7.0")
+@pytest.mark.parametrize("is_given_again", [False, True])
+def test_a_backfill_may_go_on_after_the_upgrade(
+    start_cluster: StartCluster, tmp_path: Path, is_given_again: bool
+) -> None:
+    """0.7.0 counts what is open at the start of the newest log."""
+    first, second = (
+        [nfdump(time=time, last=iso(time + 299), tcp_flags=flags, in_packets=99)]
+        for time, flags in ((T, "...AP.S."), (T + 300, "...AP..."))
+    )
+    runs = (Path(os.environ["TIDECP_PREVIOUS"]), second), (TIDECP, first)
+    assert stored_after(start_cluster, tmp_path, *runs, sends_folder=is_given_again) == (1, 0)

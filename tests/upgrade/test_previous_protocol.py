@@ -1,0 +1,134 @@
+"""A cluster that is, or was, held at the protocol before. TIDECP_PREVIOUS names a program that speaks no later one."""
+
+import json
+
+import pytest
+
+from promises.client import Client
+from promises.nemesis import Node, eventually, kill, start
+from promises.workload import FIRST_HOUR, HEADER
+from support.machines import Machines
+from support.memory import hosts
+from support.trial import TIDECP, publish, tidecp
+from support.upgrade import LEVEL5, LEVEL6, PREVIOUS, found, upgrade
+from support.upgrade import machines as machines
+
+
+@pytest.mark.previous
+def test_a_founder_of_this_release_leaves_the_cluster_at_the_level_of_the_others(machines: Machines) -> None:
+    nodes = found(machines, [TIDECP, PREVIOUS, PREVIOUS])
+    machines.publish(nodes[1], "early")
+    assert machines.describe(nodes[0])["protocol"] == 7
+
+
+@pytest.mark.previous
+def test_unsure_rows_wait_for_the_last_upgrade(machines: Machines) -> None:
+    nodes = found(machines, [TIDECP, TIDECP, PREVIOUS])
+    machines.publish(nodes[0], "early")
+    url, body = f"{nodes[0].url}/v1/batches/p/0?unsure=true", f"{HEADER}\n10.0.0.1,10.0.0.2,65616,{FIRST_HOUR},1\n"
+    refusal = machines.transport.request("PUT", url, body)
+    assert (refusal.status, refusal.json()["error"]) == (503, "unsure rows need every node to be upgraded first")
+    for node in nodes:  # Each reads the rows of the other release.
+        assert '"count": 0' not in tidecp("query", "--url", node.url, "--total", "--json")
+    upgrade(machines, nodes, nodes[2])
+    eventually("the batch", lambda: machines.transport.request("PUT", url, body).status == 200)
+
+
+def pin_a_new_version(machines: Machines, node: Node) -> str:
+    """Returns the path of some of its rows."""
+    machines.publish(node, "pinned")
+    url = f"{node.url}/v1/versions/latest/pin?seconds=3600"
+    version: int = eventually("a pin", lambda: machines.transport.request("POST", url).json().get("version"))
+    return f"/v1/versions/{version}/factors/port"
+
+
+def test_pins_from_before_an_upgrade_outlast_a_restart(machines: Machines) -> None:
+    first, _, last = nodes = found(machines, [LEVEL6, LEVEL6, LEVEL5], rank=32)
+    publish(Client([first.url], machines.transport), "hosts", [f"{HEADER}\n{hosts(0, 200_000)}"])
+    paths = [pin_a_new_version(machines, first) for _ in range(25)]
+    upgrade(machines, nodes, last, LEVEL6)
+    kill(nodes)
+    start(nodes)
+    machines.await_up(nodes)
+    assert [path for path in paths if machines.transport.get(first.url + path).status != 200] == []
+
+
+@pytest.mark.previous
+def test_a_pin_outlasts_two_lost_disks_in_turn_while_a_node_stands_by(machines: Machines) -> None:
+    first, old, last = nodes = found(machines, [PREVIOUS] * 3)
+    url = old.url + pin_a_new_version(machines, old)
+
+    def read() -> tuple[int, str] | None:
+        reply = machines.transport.get(url)
+        return (reply.status, reply.text) if reply.status in (200, 410) else None
+
+    before = eventually("the rows", read)
+    assert before[0] == 200
+    upgrade(machines, nodes, last)
+    for node in (first, last):
+        kill([node])
+        node.wipe()
+        node.argv[0] = str(TIDECP)
+        node.start()
+        machines.await_up(nodes)
+    kill([old])  # It may have the rows in its memory.
+    old.start()
+    machines.await_up(nodes)
+    assert eventually("an answer", read) == before
+
+
+@pytest.mark.previous
+def test_hide_gives_one_answer_in_mid_upgrade(machines: Machines) -> None:
+    nodes = found(machines, [TIDECP, TIDECP, PREVIOUS])
+    rows = "".join(f"10.8.0.{port % 12},10.6.0.1,{port},{FIRST_HOUR},1\n" for port in range(1, 241))
+    publish(Client([nodes[0].url], machines.transport), "scan", [f"{HEADER}\n{rows}"])
+
+    def ports_at(node: Node) -> list[int]:
+        reply = machines.transport.get(f"{node.url}/v1/versions/latest/findings?kind=distributed_scan&hide=10.8.0.1")
+        return [it["counts"]["ports"] for it in reply.json().get("findings", [])]
+
+    assert eventually("the scan", lambda: ports_at(nodes[0])) == eventually("the scan", lambda: ports_at(nodes[2]))
+
+
+def test_findings_go_on_through_an_upgrade_and_then_have_events(machines: Machines) -> None:
+    nodes = found(machines, [LEVEL5] * 3)
+    request = machines.transport.request
+
+    def scan(name: str, sources: range) -> None:
+        rows = (f"11.0.{i >> 8}.{i & 255},10.0.0.1,{port},{FIRST_HOUR},1\n" for i in sources for port in range(40))
+        publish(Client([nodes[0].url], machines.transport), name, [f"{HEADER}\n{''.join(rows)}"])
+        eventually("the scans", lambda: f'"total": {sources.stop},' in text_of(nodes[0], "versions/latest/findings"))
+
+    def text_of(node: Node, path: str) -> str:
+        url = f"{node.url}/v1/{path}"
+        return eventually(path, lambda: it.text if (it := request("GET", url)).status == 200 else None)
+
+    def pin() -> str:
+        url = f"{nodes[0].url}/v1/versions/latest/pin?seconds=3600"
+        return f"versions/{eventually('a pin', lambda: request('POST', url).json().get('version'))}/findings"
+
+    scan("old", range(300))
+    lists = {(path := pin()): text_of(nodes[0], path)}
+    for node in nodes[:2]:
+        upgrade(machines, nodes, node, LEVEL6)
+    scan("mixed", range(300, 600))
+    lists |= {(path := pin()): text_of(nodes[0], path)}
+    assert request("GET", f"{nodes[0].url}/v1/events").status == 503
+    assert request("POST", f"{nodes[0].url}/v1/known-good?add=10.0.0.1@north").status == 503
+    narrowed = b'{"add": {"host": "10.0.0.1", "port": 123}}'
+    assert request("POST", f"{nodes[0].url}/v1/known-good", narrowed).status == 503
+    for change in ("add=192.0.2.201,192.0.2.202", "remove=192.0.2.202/32"):
+        assert request("POST", f"{nodes[0].url}/v1/known-good?{change}").status == 200
+    kill(nodes[2:])
+    start(nodes[2:])
+    assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())
+
+    upgrade(machines, nodes, nodes[2], LEVEL6)
+    scan("new", range(600, 601))
+    kill(nodes)
+    start(nodes)
+    assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())
+    events = json.loads(text_of(nodes[2], "events"))["events"]
+    assert [(it["id"], it["type"], it["finding"]["id"]) for it in events] == [(i, "opened", i) for i in range(1, 602)]
+    entries = request("POST", f"{nodes[0].url}/v1/known-good", narrowed).json()["entries"]
+    assert [(it["host"], it["port"]) for it in entries] == [("10.0.0.1", 123), ("192.0.2.201", None)]
