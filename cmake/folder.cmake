@@ -1,12 +1,16 @@
-# tidecp_folder(NAME USES targets... [TEST_USES targets...] [TEST_SHARDS count])
+# tidecp_folder(NAME [WITH_SUBFOLDERS] USES targets... [TEST_USES targets...] [TEST_SHARDS count])
 #
 # Builds the folder's sources as the library NAME, its *_test.cc files as the program NAME_test,
 # and each *_main.cc as a program named after the file. With TEST_SHARDS, ctest runs the tests
-# in that many parts, side by side.
+# in that many parts, side by side. WITH_SUBFOLDERS is for parts that import each other.
 function(tidecp_folder name)
-  cmake_parse_arguments(arg "" "TEST_SHARDS" "USES;TEST_USES" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  cmake_parse_arguments(arg "WITH_SUBFOLDERS" "TEST_SHARDS" "USES;TEST_USES" ${ARGN})
+  set(glob GLOB)
+  if(arg_WITH_SUBFOLDERS)
+    set(glob GLOB_RECURSE)
+  endif()
+  file(${glob} sources CONFIGURE_DEPENDS *.cc)
+  file(${glob} tests CONFIGURE_DEPENDS *_test.cc)
   file(GLOB mains CONFIGURE_DEPENDS *_main.cc)
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 

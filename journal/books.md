@@ -90,7 +90,7 @@ Two things were left as they are:
 | Fragment of an object | That of the book `objects` | `objects/layout.h` | Chunks of equal size, each followed by a checksum that covers its object, node and place. |
 | Backup | 1 | `backup/messages.h`, `tools/backup/folder.h` | A `manifest`, an `ID.object` for each object and for the ledger's snapshot, and an `ID.segments` for each stripe and checkpoint. Each ends with a checksum. |
 | Stripe | 1 | `intake/stripe_format.cc` | The entries of each batch, with their size. |
-| Entries | 2 | `tensor/entries_wire.cc` | Bit-packed columns. Version 1 lacks one form of a column of keys. |
+| Entries | 2 | `tensor/entries/entries_wire.cc` | Bit-packed columns. Version 1 lacks one form of a column of keys. |
 | Checkpoint | 2 | `engine/save/checkpoint_format.cc` | One object for each worker, [described below](books.md#a-checkpoint). Version 1 has only the summary in its head. Rows (`factors/rows_wire.cc`) are of version 1 in both. |
 | Pack of the history | 1 | `history/pack.h` | One object: its contents, the components of its bins (`history/kept_model.h`), and sealed files. |
 | Pinned rows | 1 | `node/keeper.cc` | Objects of about 8 MiB or more, each with the rows of some workers in one version, and one more with its findings if those take over 64 kB. |
@@ -100,16 +100,16 @@ Two things were left as they are:
 | A partition's cursor | 1 | `tools/kafka/cursor.h` | `k1.OFFSET.ROWS.CONTEXT.TIME.HASH`: the last message, how many of its rows are stored (-1 for all), the offset to read again from, and that message's timestamp and checksum. |
 | A log's cursor | 1 | `tools/ingest/send/cursor.h` | What `ingest` stores as a cursor's value, in base64. The hashes of `tools/ingest/read/record.h` are part of it. |
 | Staleness file | 1 | `node/bounds.cc` | A checksum, the clock's id, and the readings. |
-| Shared keys | 1 | `tensor/shared_keys.cc` | The labels that some tiles name, of all modes but the first. Each of those tiles then has only the gaps between its own in this list. |
+| Shared keys | 1 | `tensor/labels/shared_keys.cc` | The labels that some tiles name, of all modes but the first. Each of those tiles then has only the gaps between its own in this list. |
 | Sealed file | 1 | `sealed/directory.h` | Pages of cells, each mode's keys and index, and a directory with the checksum of every part. |
-| Tile | 3 | `tensor/cell_store_transfer.cc` | Its load and its cells, in a checkpoint or moving between nodes. Version 3 is written only above sealed files, and adds their checksums and the cells' old counts. |
-| Cells | 2 | `tensor/cells_wire.cc` | Each mode's labels, then runs of cells. |
+| Tile | 3 | `tensor/store/cell_store_transfer.cc` | Its load and its cells, in a checkpoint or moving between nodes. Version 3 is written only above sealed files, and adds their checksums and the cells' old counts. |
+| Cells | 2 | `tensor/cells/cells_wire.cc` | Each mode's labels, then runs of cells. |
 
 Paths are under `src/`. Values are encoded by `base/wire.h`: a struct is its fields in order,
 integers are varints, and floats are little-endian. Checksums are XXH3, and compression is zstd.
 
 So a change to a stored struct changes its format. So does a change to the hashes in `base/key.h`,
-which place cells in tiles, or to `cell_digest` in `tensor/entries.h`, which recognises a resend.
+which place cells in tiles, or to `cell_digest` in `tensor/entries/entries.h`, which recognises a resend.
 The ledger's `Atom` says whether positions cover the last mode. An attempt sets that only for a generic tensor that has had no batch.
 
 ### A checkpoint

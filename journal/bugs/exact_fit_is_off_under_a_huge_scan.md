@@ -7,7 +7,7 @@
 **Cause:** <X, M> and the Gram matrices were summed in floats, which lose about 2e-5. Near 1 the square root magnifies
 that.
 
-**Fix:** Above a fit of 0.6 a full refresh sums both in doubles (`src/tensor/exact_kernels.cc`). `verify` always does so
+**Fix:** Above a fit of 0.6 a full refresh sums both in doubles (`src/tensor/kernels/exact_kernels.cc`). `verify` always does so
 for the version, and for refits above 0.6. The part of the faint rows is still estimated.
 
 **Test:** `src/cp/exactness_test.cc`, `WhenManyLikeCellsAreFittedPerfectly`. Its reference is computed in the test, in

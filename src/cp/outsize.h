@@ -5,7 +5,7 @@
 // magnified by its summary alone. No round can follow it, so every change takes a full refresh.
 
 #include "cp/model.h"
-#include "tensor/cells.h"
+#include "tensor/cells/cells.h"
 
 namespace tidecp::cp {
 

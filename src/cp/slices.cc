@@ -4,9 +4,9 @@
 #include <cmath>
 
 #include "base/parallel.h"
-#include "tensor/extent.h"
-#include "tensor/label_set.h"
-#include "tensor/stretch.h"
+#include "tensor/cells/stretch.h"
+#include "tensor/files/extent.h"
+#include "tensor/labels/label_set.h"
 
 namespace tidecp::cp {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "tensor/buffer.h"
-#include "tensor/cells.h"
+#include "tensor/cells/cells.h"
+#include "tensor/columns/buffer.h"
 
 namespace tidecp::cp {
 

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "findings/key_set.h"
-#include "tensor/run.h"
+#include "tensor/runs/run.h"
 
 namespace tidecp::decompose {
 namespace {

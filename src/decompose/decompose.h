@@ -6,8 +6,8 @@
 #include "query/cores.h"
 #include "query/memory.h"
 #include "query/query.h"
-#include "tensor/entries.h"
-#include "tensor/values.h"
+#include "tensor/columns/values.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::decompose {
 

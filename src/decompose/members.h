@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "query/query.h"
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::decompose {
 

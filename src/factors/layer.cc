@@ -6,7 +6,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "base/parallel.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::factors {
 namespace {

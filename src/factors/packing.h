@@ -7,7 +7,7 @@
 #include <span>
 
 #include "base/wire.h"
-#include "tensor/matrix.h"
+#include "tensor/kernels/matrix.h"
 
 namespace tidecp::factors {
 

@@ -4,7 +4,7 @@
 
 #include "base/key.h"
 #include "base/wire.h"
-#include "tensor/matrix.h"
+#include "tensor/kernels/matrix.h"
 
 namespace tidecp::factors {
 

@@ -4,7 +4,7 @@
 
 #include "findings/finding.h"
 #include "flows/sites.h"
-#include "tensor/labels.h"
+#include "tensor/labels/labels.h"
 
 namespace tidecp::findings {
 

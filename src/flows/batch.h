@@ -7,8 +7,8 @@
 #include "base/types.h"
 #include "flows/schema.h"
 #include "flows/unsure.h"
-#include "tensor/entries.h"
-#include "tensor/values.h"
+#include "tensor/columns/values.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::flows {
 

@@ -9,7 +9,7 @@
 
 #include "flows/address.h"
 #include "flows/schema.h"
-#include "tensor/values.h"
+#include "tensor/columns/values.h"
 
 namespace tidecp::flows {
 

@@ -1,10 +1,10 @@
 #include "intake/batch.h"
 
 #include "flows/batch.h"
-#include "tensor/hashing.h"
-#include "tensor/loops.h"
-#include "tensor/packed_entries.h"
-#include "tensor/packing.h"
+#include "tensor/columns/hashing.h"
+#include "tensor/columns/loops.h"
+#include "tensor/columns/packing.h"
+#include "tensor/entries/packed_entries.h"
 
 namespace tidecp::intake {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cluster/ledger/state.h"
 #include "intake/known_labels.h"
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::intake {
 

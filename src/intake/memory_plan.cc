@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "cluster/ledger/rooms.h"
-#include "tensor/matrix.h"
+#include "tensor/kernels/matrix.h"
 
 namespace tidecp::intake {
 namespace {

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::intake {
 

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "cluster/ledger/catalog.h"
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::intake {
 

@@ -1,6 +1,6 @@
 #include "node/page_keeper.h"
 
-#include "tensor/buffer.h"
+#include "tensor/columns/buffer.h"
 
 namespace tidecp::node {
 namespace {

@@ -1,6 +1,6 @@
 #include "query/collector.h"
 
-#include "tensor/page_check.h"
+#include "tensor/files/page_check.h"
 
 namespace tidecp::query {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "query/sink.h"
-#include "tensor/binding.h"
-#include "tensor/column.h"
-#include "tensor/condition.h"
+#include "tensor/cells/condition.h"
+#include "tensor/columns/column.h"
+#include "tensor/files/binding.h"
 
 namespace tidecp::query {
 

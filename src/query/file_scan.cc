@@ -1,7 +1,7 @@
 #include "query/file_scan.h"
 
 #include "sealed/selection.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::query {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "query/collector.h"
-#include "tensor/extent.h"
+#include "tensor/files/extent.h"
 
 namespace tidecp::query {
 

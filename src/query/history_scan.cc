@@ -1,7 +1,7 @@
 #include "query/history_scan.h"
 
 #include "base/parallel.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::query {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "flows/key_ranges.h"
-#include "tensor/times.h"
+#include "tensor/columns/times.h"
 
 namespace tidecp::query {
 

@@ -1,6 +1,6 @@
 #include "query/result.h"
 
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::query {
 

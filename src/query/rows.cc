@@ -1,6 +1,6 @@
 #include "query/rows.h"
 
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::query {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "query/collector.h"
-#include "tensor/cell_store.h"
-#include "tensor/condition.h"
+#include "tensor/cells/condition.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::query {
 

@@ -2,7 +2,7 @@
 
 #include "flows/schema.h"
 #include "query/tally.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::query {
 

@@ -1,7 +1,7 @@
 #include "query/tally.h"
 
 #include "base/secret_seed.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::query {
 namespace {

@@ -8,7 +8,7 @@
 #include "query/part.h"
 #include "query/query.h"
 #include "query/result.h"
-#include "tensor/labels.h"
+#include "tensor/labels/labels.h"
 
 namespace tidecp::query {
 

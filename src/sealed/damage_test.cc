@@ -8,7 +8,7 @@
 #include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
-#include "tensor/kernels.h"
+#include "tensor/kernels/kernels.h"
 #include "tensor/test_data.h"
 
 namespace tidecp::sealed {

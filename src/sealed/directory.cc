@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/wire.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::sealed {
 namespace {

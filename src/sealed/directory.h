@@ -19,7 +19,7 @@
 
 #include "base/key.h"
 #include "env/env.h"
-#include "tensor/cell_file.h"
+#include "tensor/files/cell_file.h"
 
 namespace tidecp::sealed {
 

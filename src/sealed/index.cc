@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "tensor/column.h"
-#include "tensor/loops.h"
+#include "tensor/columns/column.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::sealed {
 namespace {

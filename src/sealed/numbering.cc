@@ -5,9 +5,9 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
 
-#include "tensor/hashing.h"
-#include "tensor/loops.h"
-#include "tensor/run.h"
+#include "tensor/columns/hashing.h"
+#include "tensor/columns/loops.h"
+#include "tensor/runs/run.h"
 
 namespace tidecp::sealed {
 namespace {

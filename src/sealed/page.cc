@@ -2,10 +2,10 @@
 
 #include <numeric>
 
-#include "tensor/block_kernels.h"
-#include "tensor/entries.h"
-#include "tensor/hashing.h"
-#include "tensor/loops.h"
+#include "tensor/columns/hashing.h"
+#include "tensor/columns/loops.h"
+#include "tensor/entries/entries.h"
+#include "tensor/kernels/block_kernels.h"
 
 namespace tidecp::sealed {
 namespace {

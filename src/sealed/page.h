@@ -5,9 +5,9 @@
 // for each mode, and the counts.
 
 #include "sealed/directory.h"
-#include "tensor/column.h"
-#include "tensor/labels.h"
-#include "tensor/table.h"
+#include "tensor/columns/column.h"
+#include "tensor/columns/table.h"
+#include "tensor/labels/labels.h"
 
 namespace tidecp::sealed {
 

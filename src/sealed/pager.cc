@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::sealed {
 namespace {

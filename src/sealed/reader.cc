@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "tensor/entries.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::sealed {
 namespace {

@@ -16,8 +16,8 @@
 #include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
-#include "tensor/kernels.h"
-#include "tensor/run_builder.h"
+#include "tensor/kernels/kernels.h"
+#include "tensor/runs/run_builder.h"
 #include "tools/generator/stream.h"
 
 namespace tidecp::sealed {

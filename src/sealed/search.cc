@@ -1,7 +1,7 @@
 #include "sealed/search.h"
 
 #include "sealed/selection.h"
-#include "tensor/block_kernels.h"
+#include "tensor/kernels/block_kernels.h"
 
 namespace tidecp::sealed {
 namespace {

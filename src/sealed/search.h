@@ -7,7 +7,7 @@
 
 #include "flows/key_ranges.h"
 #include "sealed/reader.h"
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::sealed {
 

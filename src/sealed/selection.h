@@ -2,7 +2,7 @@
 
 #include "flows/key_ranges.h"
 #include "sealed/reader.h"
-#include "tensor/condition.h"
+#include "tensor/cells/condition.h"
 
 namespace tidecp::sealed {
 

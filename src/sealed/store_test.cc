@@ -5,10 +5,10 @@
 #include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
-#include "tensor/kernels.h"
-#include "tensor/shared_keys.h"
+#include "tensor/cells/walk.h"
+#include "tensor/kernels/kernels.h"
+#include "tensor/labels/shared_keys.h"
 #include "tensor/test_data.h"
-#include "tensor/walk.h"
 
 namespace tidecp::sealed {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "tensor/digest.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
+#include "tensor/runs/digest.h"
 
 namespace tidecp::sealed {
 namespace {

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "sealed/index.h"
 #include "sealed/pager.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::sealed {
 namespace {

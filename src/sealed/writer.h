@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sealed/directory.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::sealed {
 

@@ -8,7 +8,7 @@
 #include "base/types.h"
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/cursor.h"
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::serve {
 

@@ -7,7 +7,7 @@
 #include "serve/access.h"
 #include "serve/body.h"
 #include "serve/services.h"
-#include "tensor/times.h"
+#include "tensor/columns/times.h"
 
 namespace tidecp::serve {
 

@@ -1,5 +1,5 @@
 find_package(Eigen3 REQUIRED NO_MODULE)
 pkg_check_modules(highway REQUIRED IMPORTED_TARGET libhwy libhwy-contrib)
-tidecp_folder(tensor USES base Eigen3::Eigen PkgConfig::highway)
+tidecp_folder(tensor WITH_SUBFOLDERS USES base Eigen3::Eigen PkgConfig::highway)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 target_link_libraries(store_bench PRIVATE generator sealed PkgConfig::jemalloc)

@@ -7,7 +7,7 @@
 #include "base/parallel.h"
 #include "flows/batch.h"
 #include "sealed/test_files.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 #include "tools/generator/stream.h"
 
 namespace tidecp::tensor {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/parallel.h"
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::tensor {
 

@@ -7,7 +7,7 @@
 
 namespace tidecp::ledger {
 
-// The imprint of the cells that have this digest: see tensor/imprint.h. Where counts may be
+// The imprint of the cells that have this digest: see tensor/cells/imprint.h. Where counts may be
 // fractions, it comes before each version's own record.
 struct Imprint {
   AttemptNumber attempt = 0;

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "tensor/times.h"
+#include "tensor/columns/times.h"
 
 namespace tidecp::ledger {
 

@@ -2,7 +2,7 @@
 
 #include "factors/kind.h"
 #include "flows/schema.h"
-#include "tensor/values.h"
+#include "tensor/columns/values.h"
 
 namespace tidecp::ledger {
 

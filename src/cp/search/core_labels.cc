@@ -9,7 +9,7 @@
 #include "cp/search_policy.h"
 #include "cp/solve/copies.h"
 #include "cp/solve/packed_rows.h"
-#include "tensor/stretch.h"
+#include "tensor/cells/stretch.h"
 
 namespace tidecp::cp {
 namespace {

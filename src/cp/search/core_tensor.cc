@@ -4,7 +4,7 @@
 
 #include "cp/search/gather.h"
 #include "cp/solve/row_ops.h"
-#include "tensor/run_builder.h"
+#include "tensor/runs/run_builder.h"
 
 namespace tidecp::cp {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "cp/search/core_labels.h"
 #include "cp/solve/layout.h"
-#include "tensor/dictionary.h"
+#include "tensor/labels/dictionary.h"
 
 namespace tidecp::cp {
 

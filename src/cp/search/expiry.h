@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "cp/model.h"
-#include "tensor/cells.h"
+#include "tensor/cells/cells.h"
 
 namespace tidecp::cp {
 

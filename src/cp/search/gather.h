@@ -5,7 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "cp/model.h"
-#include "tensor/cells.h"
+#include "tensor/cells/cells.h"
 
 namespace tidecp::cp {
 

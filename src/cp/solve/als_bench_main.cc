@@ -7,7 +7,7 @@
 #include "base/malloc_conf.h"
 #include "base/parallel.h"
 #include "cp/solve/als.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::cp {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cp/solve/packed_rows.h"
-#include "tensor/kernels.h"
+#include "tensor/kernels/kernels.h"
 
 namespace tidecp::cp {
 

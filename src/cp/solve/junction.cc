@@ -5,8 +5,8 @@
 
 #include "base/parallel.h"
 #include "factors/packing.h"
-#include "tensor/entries.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::cp {
 namespace {

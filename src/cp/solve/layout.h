@@ -5,8 +5,8 @@
 
 #include "cp/model.h"
 #include "cp/solve/junction.h"
-#include "tensor/cells.h"
-#include "tensor/kernels.h"
+#include "tensor/cells/cells.h"
+#include "tensor/kernels/kernels.h"
 
 namespace tidecp::cp {
 

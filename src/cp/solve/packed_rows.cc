@@ -2,8 +2,8 @@
 
 #include <ranges>
 
-#include "tensor/kernels.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
+#include "tensor/kernels/kernels.h"
 
 namespace tidecp::cp {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "factors/packing.h"
-#include "tensor/label_set.h"
+#include "tensor/labels/label_set.h"
 
 namespace tidecp::cp {
 

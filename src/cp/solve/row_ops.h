@@ -1,12 +1,12 @@
 #pragma once
 
-// Elementwise work on factor rows, on all threads. Products are in tensor/kernels.h.
+// Elementwise work on factor rows, on all threads. Products are in tensor/kernels/kernels.h.
 
 #include <absl/functional/function_ref.h>
 
 #include <Eigen/Core>
 
-#include "tensor/kernels.h"
+#include "tensor/kernels/kernels.h"
 
 namespace tidecp::cp {
 

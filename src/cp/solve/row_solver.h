@@ -4,7 +4,7 @@
 
 #include "cp/algebra.h"
 #include "factors/kind.h"
-#include "tensor/kernels.h"
+#include "tensor/kernels/kernels.h"
 
 namespace tidecp::cp {
 

@@ -1,7 +1,7 @@
 // The one function of row_ops.h that passes over matrices of mostly faint rows.
 
 #include "cp/solve/row_ops.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 // Rows are held in arrays of vectors, which must have a fixed size.
 #define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
@@ -10,7 +10,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 // This must follow those two.
-#include "tensor/row_vectors-inl.h"
+#include "tensor/kernels/row_vectors-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tidecp::cp::HWY_NAMESPACE {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "tensor/extent.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
+#include "tensor/files/extent.h"
 
 namespace tidecp::cp {
 namespace {

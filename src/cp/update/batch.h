@@ -4,8 +4,8 @@
 #include <map>
 #include <vector>
 
-#include "tensor/cells.h"
-#include "tensor/loops.h"
+#include "tensor/cells/cells.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::cp {
 

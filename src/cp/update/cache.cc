@@ -1,6 +1,6 @@
 #include "cp/update/cache.h"
 
-#include "tensor/kernels.h"
+#include "tensor/kernels/kernels.h"
 
 namespace tidecp::cp {
 

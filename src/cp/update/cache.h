@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cp/algebra.h"
-#include "tensor/matrix.h"
+#include "tensor/kernels/matrix.h"
 
 namespace tidecp::cp {
 

@@ -13,7 +13,7 @@
 #include "cp/update/own_rows.h"
 #include "cp/update/settled.h"
 #include "cp/update_policy.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::cp {
 namespace {

@@ -9,7 +9,7 @@
 // `all` are this member's cells as of the model, in which no changes wait. Collective.
 
 #include "cp/model.h"
-#include "tensor/cells.h"
+#include "tensor/cells/cells.h"
 
 namespace tidecp::cp {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cp/solve/row_ops.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::cp {
 namespace {

@@ -1,6 +1,6 @@
 #include "cp/update/row_step.h"
 
-#include "tensor/nonnegative.h"
+#include "tensor/kernels/nonnegative.h"
 
 // Rows are held in arrays of vectors, which must have a fixed size.
 #define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
@@ -10,7 +10,7 @@
 #include <hwy/highway.h>
 // These must follow those two.
 #include "factors/packing-inl.h"
-#include "tensor/row_vectors-inl.h"
+#include "tensor/kernels/row_vectors-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tidecp::cp::HWY_NAMESPACE {

@@ -8,8 +8,8 @@
 #include <limits>
 #include <map>
 
-#include "tensor/loops.h"
-#include "tensor/stretch.h"
+#include "tensor/cells/stretch.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::cp {
 namespace {

@@ -7,7 +7,7 @@
 #include "cp/update/row_step.h"
 #include "cp/update_policy.h"
 #include "factors/scan.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::cp {
 namespace {

@@ -14,7 +14,7 @@
 
 #include "cp/model.h"
 #include "cp/watch.h"
-#include "tensor/cells.h"
+#include "tensor/cells/cells.h"
 
 namespace tidecp::cp {
 

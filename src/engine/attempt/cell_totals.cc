@@ -1,6 +1,6 @@
 #include "engine/attempt/cell_totals.h"
 
-#include "tensor/imprint.h"
+#include "tensor/cells/imprint.h"
 
 namespace tidecp::engine {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/team.h"
 #include "engine/attempt/site.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::engine {
 

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "intake/batch.h"
-#include "tensor/imprint.h"
+#include "tensor/cells/imprint.h"
 
 namespace tidecp::engine {
 namespace {

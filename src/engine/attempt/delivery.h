@@ -2,7 +2,7 @@
 
 #include "base/ranges.h"
 #include "engine/attempt/site.h"
-#include "tensor/packed_entries.h"
+#include "tensor/entries/packed_entries.h"
 
 namespace tidecp::engine {
 

@@ -6,7 +6,7 @@
 #include "cp/model.h"
 #include "engine/attempt/old_periods.h"
 #include "engine/attempt/site.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::engine {
 

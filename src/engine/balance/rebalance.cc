@@ -4,7 +4,7 @@
 
 #include "base/parallel.h"
 #include "engine/balance/homecoming.h"
-#include "tensor/shared_keys.h"
+#include "tensor/labels/shared_keys.h"
 
 namespace tidecp::engine {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cluster/ledger/catalog.h"
 #include "sealed/reader.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::engine {
 

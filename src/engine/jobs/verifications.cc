@@ -1,8 +1,8 @@
 #include "engine/jobs/verifications.h"
 
 #include "base/optional_work.h"
-#include "tensor/loops.h"
-#include "tensor/matrix.h"
+#include "tensor/columns/loops.h"
+#include "tensor/kernels/matrix.h"
 
 namespace tidecp::engine {
 namespace {

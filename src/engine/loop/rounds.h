@@ -10,7 +10,7 @@
 #include "engine/loop/staging.h"
 #include "engine/model/dead_labels.h"
 #include "engine/scheduler/scheduler.h"
-#include "tensor/imprint.h"
+#include "tensor/cells/imprint.h"
 
 namespace tidecp::engine {
 

@@ -3,7 +3,7 @@
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "base/ranges.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::engine {
 namespace {

@@ -7,7 +7,7 @@
 #include "cluster/ledger/catalog.h"
 #include "engine/attempt/cell_totals.h"
 #include "engine/attempt/share.h"
-#include "tensor/shared_keys.h"
+#include "tensor/labels/shared_keys.h"
 
 namespace tidecp::engine {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "engine/files/saved_files.h"
-#include "tensor/store_policy.h"
+#include "tensor/store/store_policy.h"
 
 namespace tidecp::engine {
 namespace {

@@ -12,7 +12,7 @@
 #include "cluster/ledger/state.h"
 #include "engine/files/policy.h"
 #include "engine/save/checkpoint.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::engine {
 

@@ -3,7 +3,7 @@
 #include "engine/attempt/tasks.h"
 #include "engine/files/saved_files.h"
 #include "engine/save/joint_object.h"
-#include "tensor/loops.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::engine {
 namespace {
@@ -90,8 +90,8 @@ std::vector<Extract> locate_overlays(std::span<const Saved> checkpoints, const R
 
 using Segments = std::map<SegmentPlace, Bytes>;
 
-// A segment of the last overlay has all periods of its tile, so several regions share one reading of it.
-// A single region may be a whole share, and reads them as it goes.
+// A segment of the last overlay has all periods of its tile, so several regions share one reading
+// of it. A single region may be a whole share, and reads them as it goes.
 Segments read_overlays(const Attempt& attempt, std::span<const Saved> checkpoints,
                        std::span<const Region> regions) {
   if (regions.size() == 1) return {};

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/ledger/catalog.h"
-#include "tensor/packed_entries.h"
+#include "tensor/entries/packed_entries.h"
 
 namespace tidecp::engine {
 

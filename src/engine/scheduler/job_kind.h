@@ -2,7 +2,7 @@
 
 #include "engine/scheduler/plan.h"
 #include "engine/scheduler/step.h"
-#include "tensor/packed_entries.h"
+#include "tensor/entries/packed_entries.h"
 
 namespace tidecp::engine {
 

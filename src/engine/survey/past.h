@@ -3,7 +3,7 @@
 #include "engine/attempt/site.h"
 #include "findings/revise/compare.h"
 #include "findings/rules/precedent.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::engine {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "tensor/label_set.h"
-#include "tensor/labels.h"
+#include "tensor/labels/label_set.h"
+#include "tensor/labels/labels.h"
 
 namespace tidecp::findings {
 

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "tensor/label_set.h"
-#include "tensor/table.h"
+#include "tensor/columns/table.h"
+#include "tensor/labels/label_set.h"
 
 namespace tidecp::findings {
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "tensor/buffer.h"
+#include "tensor/columns/buffer.h"
 
 namespace tidecp::findings {
 

@@ -7,8 +7,8 @@
 #include "findings/sites.h"
 #include "flows/schema.h"
 #include "flows/unsure.h"
-#include "tensor/run.h"
-#include "tensor/stretch.h"
+#include "tensor/cells/stretch.h"
+#include "tensor/runs/run.h"
 
 namespace tidecp::findings {
 namespace {

@@ -8,8 +8,8 @@
 #include "findings/quick/repeats.h"
 #include "findings/quick/sketch.h"
 #include "findings/survey/busy_hosts.h"
-#include "tensor/cells.h"
-#include "tensor/table.h"
+#include "tensor/cells/cells.h"
+#include "tensor/columns/table.h"
 
 namespace tidecp::findings {
 

@@ -5,8 +5,8 @@
 
 #include "base/key.h"
 #include "flows/schema.h"
-#include "tensor/block.h"
-#include "tensor/labels.h"
+#include "tensor/columns/block.h"
+#include "tensor/labels/labels.h"
 
 namespace tidecp::findings {
 

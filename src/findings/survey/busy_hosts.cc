@@ -7,8 +7,8 @@
 #include "findings/policy.h"
 #include "flows/schema.h"
 #include "flows/unsure.h"
-#include "tensor/run.h"
-#include "tensor/table.h"
+#include "tensor/columns/table.h"
+#include "tensor/runs/run.h"
 
 namespace tidecp::findings {
 namespace {

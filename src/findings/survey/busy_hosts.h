@@ -2,9 +2,9 @@
 
 #include "findings/rules/report.h"
 #include "findings/sites.h"
-#include "tensor/cell_store.h"
-#include "tensor/label_set.h"
-#include "tensor/table.h"
+#include "tensor/columns/table.h"
+#include "tensor/labels/label_set.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::findings {
 

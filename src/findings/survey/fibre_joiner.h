@@ -3,8 +3,8 @@
 #include <absl/functional/function_ref.h>
 
 #include "findings/rules/fibres.h"
-#include "tensor/label_set.h"
-#include "tensor/table.h"
+#include "tensor/columns/table.h"
+#include "tensor/labels/label_set.h"
 
 namespace tidecp::findings {
 

@@ -5,8 +5,8 @@
 #include "findings/rules/track.h"
 #include "findings/survey/fibre_joiner.h"
 #include "flows/schema.h"
-#include "tensor/cell_store.h"
-#include "tensor/walk.h"
+#include "tensor/cells/walk.h"
+#include "tensor/store/cell_store.h"
 
 namespace tidecp::findings {
 

@@ -9,7 +9,7 @@
 #include "cp/search/refresh.h"
 #include "cp/update/round.h"
 #include "net/teams.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 #include "testing/fuzz/scene.h"
 #include "testing/fuzz/target.h"
 

@@ -4,7 +4,7 @@
 #include "sealed/search.h"
 #include "sealed/test_files.h"
 #include "sealed/verify.h"
-#include "tensor/kernels.h"
+#include "tensor/kernels/kernels.h"
 #include "testing/fuzz/target.h"
 
 namespace tidecp::fuzz {

@@ -1,8 +1,8 @@
 // The packed values inside stripes, checkpoints and the messages of a team.
 
 #include "factors/rows.h"
-#include "tensor/cell_store.h"
-#include "tensor/kernels.h"
+#include "tensor/kernels/kernels.h"
+#include "tensor/store/cell_store.h"
 #include "testing/fuzz/scene.h"
 #include "testing/fuzz/target.h"
 

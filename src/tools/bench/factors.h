@@ -3,7 +3,7 @@
 #include <span>
 
 #include "flows/schema.h"
-#include "tensor/values.h"
+#include "tensor/columns/values.h"
 #include "tools/bench/version.h"
 #include "tools/client/connection.h"
 #include "tools/generator/stream.h"

@@ -7,8 +7,8 @@
 
 #include "factors/kind.h"
 #include "flows/schema.h"
-#include "tensor/entries.h"
-#include "tensor/values.h"
+#include "tensor/columns/values.h"
+#include "tensor/entries/entries.h"
 #include "tools/client/probe.h"
 
 namespace tidecp::client {

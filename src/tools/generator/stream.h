@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 #include "tools/generator/script.h"
 #include "tools/generator/spec.h"
 

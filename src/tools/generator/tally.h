@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "flows/schema.h"
-#include "tensor/entries.h"
-#include "tensor/values.h"
+#include "tensor/columns/values.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::generator {
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 #include "tools/ingest/send/report.h"
 #include "tools/kafka/cursor.h"
 #include "tools/kafka/payload.h"

@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "flows/field.h"
 #include "flows/schema.h"
-#include "tensor/values.h"
+#include "tensor/columns/values.h"
 #include "tools/parsers/columns.h"
 #include "tools/parsers/ends.h"
 #include "tools/parsers/sighting.h"

@@ -7,7 +7,7 @@
 #include "cp/search/refresh.h"
 #include "cp/search/verify.h"
 #include "cp/update/waiting.h"
-#include "tensor/cell_store.h"
+#include "tensor/store/cell_store.h"
 #include "tools/study/row_accuracy.h"
 #include "tools/study/thread_team.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cp/model.h"
-#include "tensor/cells.h"
+#include "tensor/cells/cells.h"
 
 namespace tidecp::study {
 

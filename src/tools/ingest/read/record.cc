@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 
 namespace tidecp::ingest {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "flows/unsure.h"
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 #include "tools/ingest/read/last_line.h"
 #include "tools/parsers/text.h"
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "tensor/entries.h"
+#include "tensor/entries/entries.h"
 #include "tools/client/cluster.h"
 #include "tools/parsers/site_map.h"
 

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "tensor/cells/reading.h"
+#include "tensor/kernels/block_kernels.h"
+
+namespace tidecp::tensor {
+
+// scatter() on several threads, for any mode.
+void add_in_lanes(std::span<const Stretch> stretches, BlockSource read, size_t threads,
+                  const Operands& factors, int mode, Matrix& out);
+
+}  // namespace tidecp::tensor
