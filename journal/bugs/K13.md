@@ -57,3 +57,7 @@ A full refresh starts when a look is due, and the gate closed once that look was
 A look with its inventory took over a second, and no probe runs meanwhile. That is longer than the gate's room lasts, and it takes processor time from the sweep. It might pay in a far larger tensor, where a look costs a small part of a sweep. We did not measure one.
 
 **Test:** `Looks.DISABLED_KeepTheGateOpenBesideASweepUntilItIsFarOverdue`, which fails.
+
+## In 0.8.0
+
+Checks run beside refreshes, and a credit has replaced the stream's pace. [The page on the pace](../pace.md) has the figures and what is left. **Test:** `DISABLED_LongRefreshes/Feed`.

@@ -31,3 +31,7 @@ So refreshes are no more frequent, but each does more. Two leads from reading th
 ## The test of a sender's backlog
 
 A second model read `Backlog.OfASender…`. It still checks that a version waits for its sender's batches. But 6c904f93 cut its second batch from 30 entries to 3, because with 30 the third batch got a version to itself. Nobody traced why, so **the reader did not accept that change**.
+
+## In 0.8.0
+
+Batches are [admitted beside a version's first refresh](../pace.md), up to half of the tensor, and `Stalls.ALargeBatchIsTakenWhileTheQueueHasRoom` passes. If they call for a second refresh, offers are still turned away after 4 s, or no version might ever come. `Stalls.DISABLED_ALargeBatchIsTakenBesideASecondRefresh` shows that.
