@@ -44,7 +44,8 @@ size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
       for (size_t i = task; i < owners.size(); i += kFetchesAtOnce) {
         const auto& [owner, ranges] = owners[i];
         if (const auto held = attempt.site.holder.find(latest.version, latest.attempt, owner)) {
-          fetched[i] = unlocked(attempt.env(), [&, &ranges = ranges] { return held->within(ranges); });
+          fetched[i] =
+              unlocked(attempt.env(), [&, &ranges = ranges] { return held->within(ranges); });
           continue;
         }
         try {
