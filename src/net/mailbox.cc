@@ -9,6 +9,7 @@ constexpr size_t kChunkBytes = (size_t{1} << 20) - 64;  // With its header, with
 constexpr size_t kWindowBytes = size_t{4} << 20;
 constexpr Duration kRoomPoll = 1ms;
 constexpr Duration kLongestWork = 2s;
+constexpr Step kLongestCall = 64;  // No call of a team takes so many steps.
 constexpr Step kNoStep = ~Step{0};
 
 // Silence is counted in pings and not in time, so a member that was itself paused blames nobody.
@@ -92,6 +93,7 @@ void Mailbox::send_chunks(Step step, std::vector<Transfer>& transfers) {
   });
   throw_if_ended();
   for (auto& [transfer, message] : chunks) {
+    if (transfer->chunks == 1 && transfer->done()) box_->keep_copy(step, transfer->to, message);
     office_.rpc().router().send(transfer->to, {lane_}, std::move(message));
   }
 }
@@ -104,6 +106,12 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
       if (!box_->parcels[{step, members_[seat]}].whole) box_->awaited[members_[seat]] = 0;
     }
     watch(step, ping_gap(), [this] { return box_->awaited.empty(); });
+    if (step >= swept_at_ + 2 * kLongestCall) {
+      // A parcel that came twice was stored again after it was taken.
+      absl::erase_if(box_->parcels,
+                     [&](const auto& it) { return it.first.first + kLongestCall < step; });
+      swept_at_ = step;
+    }
     for (const size_t seat : seats) {
       parcels.push_back(std::move(box_->parcels.extract({step, members_[seat]}).mapped()));
     }

@@ -63,6 +63,7 @@ class Mailbox {
   std::function<Duration()> silence_;
   const std::shared_ptr<Box> box_;
   Step next_step_ = 0;
+  Step swept_at_ = 0;
   std::optional<NodeId> suspect_;
   Duration waited_{};
   Time resumed_at_ = env_.now();

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kMostLeftTeams = 1024;
 constexpr size_t kChunkOverheadBytes = 512;
+constexpr size_t kMostCopyBytes = 256 << 10;  // Of a team.
+constexpr size_t kLargestCopyBytes = 16 << 10;
 
 void heard_from(Box& box, NodeId peer, bool joined) {
   if (joined) box.seen.insert(peer);
@@ -18,7 +20,16 @@ void Box::end(std::string cause) {
   ended = std::move(cause);
   parcels = {};
   seen = {};
+  copies = {};
   if (changed) changed->notify();
+}
+
+void Box::keep_copy(Step step, NodeId to, const Bytes& message) {
+  if (message.size() > kLargestCopyBytes) return;
+  copies.push_back({step, to, message});
+  copy_bytes += message.size() + sizeof(Copy);
+  for (; copy_bytes > kMostCopyBytes; copies.pop_front())
+    copy_bytes -= copies.front().message.size() + sizeof(Copy);
 }
 
 PostOffice::PostOffice(Rpc& rpc, size_t most_early_bytes)
@@ -112,6 +123,14 @@ void PostOffice::answer(NodeId from, const Ping& ping) {
   const bool joined = box != nullptr && box->joined;
   rpc_.send(from, Alive{ping.team, joined});
   const bool sent = joined && ping.step < box->sent_before;
+  // The parcel may be lost, or stuck on a lossy link that has since been given a way round. The
+  // copy travels just ahead of the word that would otherwise end the team.
+  if (sent) {
+    for (const Box::Copy& copy : box->copies) {
+      if (copy.step == ping.step && copy.to == from)
+        rpc_.router().send(from, {ping.lane}, copy.message);
+    }
+  }
   const bool finished =
       joined ? box->ended || sent : ping.seen_in_team || ping.team.attempt < first_attempt_;
   if (finished) rpc_.router().send(from, {ping.lane}, pack(Finished{ping.team, ping.step, {sent}}));

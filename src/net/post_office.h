@@ -10,6 +10,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <map>
 
 #include "net/teams.h"
@@ -65,8 +66,15 @@ struct Parcel {
 
 // What one node knows of one team.
 struct Box {
+  struct Copy {
+    Step step;
+    NodeId to;
+    Bytes message;
+  };
+
   // Drops the parcels, and wakes the member. Only the first cause is kept.
   void end(std::string cause);
+  void keep_copy(Step step, NodeId to, const Bytes& message);  // Of a small parcel, for a while.
 
   absl::flat_hash_map<std::pair<Step, NodeId>, Parcel> parcels;
   absl::flat_hash_set<NodeId> seen;
@@ -74,6 +82,8 @@ struct Box {
   bool joined = false;
   std::optional<std::string> ended;
   Step sent_before = 0;  // The member has given the network all that it sends in earlier steps.
+  std::deque<Copy> copies;
+  size_t copy_bytes = 0;
 
   // While the member waits: for whom, with the pings that each has left unanswered.
   absl::btree_map<NodeId, int> awaited;

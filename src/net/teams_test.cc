@@ -265,13 +265,33 @@ TEST(Teams, ASlowMemberIsWaitedForAndWaitsLeast) {
   for (const NodeId id : cluster.members) EXPECT_EQ(outcomes[id].waited < 1s, id == 4);
 }
 
-TEST(Teams, AnyOneLostChunkFailsTheTeamWithNoSuspect) {
+TEST(Teams, AnyOneLostSmallChunkIsSentAgain) {
   for (const size_t most_direct : {size_t{0}, size_t{kMaxNodes}}) {
     for (int lost = 0, sent = 1; lost < sent; ++lost) {
       Cluster cluster(lost, 4, {}, {.most_direct = most_direct});
       sent = 0;
       cluster.world.fabric().set_filter([&](NodeId, NodeId, Lane, BytesView message) {
         return message[0] != Chunk::kKind || sent++ != lost;
+      });
+      const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
+        every_call(100)(env, team);
+        env.locked([&] { env.sleep(5s); });  // A member that has left keeps no copies.
+      });
+      cluster.world.run_for(10s);
+      EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+    }
+  }
+}
+
+TEST(Teams, AnyOneChunkThatNeverArrivesFailsTheTeamWithNoSuspect) {
+  for (const size_t most_direct : {size_t{0}, size_t{kMaxNodes}}) {
+    for (int lost = 0, sent = 1; lost < sent; ++lost) {
+      Cluster cluster(lost, 4, {}, {.most_direct = most_direct});
+      sent = 0;
+      std::tuple<NodeId, NodeId, Bytes> doomed;
+      cluster.world.fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
+        if (message[0] == Chunk::kKind && sent++ == lost) doomed = {from, to, Bytes(message)};
+        return std::tuple(from, to, Bytes(message)) != doomed;
       });
       const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
         team.exchange({"a", Bytes(team.is_root() ? 3 << 20 : 9000, 'b'), "", "c"});
