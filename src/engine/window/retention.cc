@@ -166,10 +166,10 @@ WindowMove follow_traffic(const Traffic& traffic, const ledger::ArrivalBook& arr
   return move;
 }
 
-// Moves the history's end where no filing does. Returns whether it still lags behind the window's.
-bool catch_history_up(const Attempt& attempt, uint64_t window_end, const WindowMove& move) LOCKED {
+// Moves the history's end where no filing does.
+void catch_history_up(const Attempt& attempt, uint64_t window_end, const WindowMove& move) LOCKED {
   const auto& span = attempt.state().history.span;
-  if (!span || attempt.state().roster.protocol() < kLevel7) return false;
+  if (!span || attempt.state().roster.protocol() < kLevel7) return;
   const uint64_t end =
       std::max(std::min(move.stored_end.value_or(window_end), window_end), move.released_end);
   try {
@@ -177,7 +177,11 @@ bool catch_history_up(const Attempt& attempt, uint64_t window_end, const WindowM
   } catch (const Error& error) {
     spdlog::warn("could not let the history expire: {}", error.what());
   }
-  return span && span->traffic_end < window_end;
+}
+
+bool history_lags(const ledger::State& state, uint64_t window_end) {
+  const auto& span = state.history.span;
+  return span && state.roster.protocol() >= kLevel7 && span->traffic_end < window_end;
 }
 
 // The window may start no later than this. There is no such limit if the cluster keeps no history.
@@ -240,7 +244,9 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
                               bins.nonzeros.lower_bound(end.value_or(Key())) != bins.nonzeros.end();
   attempt.env().locked([&]() LOCKED {
     move.needs_another_check |= attempt.state().arrivals.bins.size() < arrivals.bins.size();
-    move.needs_another_check |= catch_history_up(attempt, traffic.window_end, move);
+    catch_history_up(attempt, traffic.window_end, move);
+    // The history's end follows the window's only at a check after the move.
+    move.needs_another_check |= history_lags(attempt.state(), end.value_or(Key()).low);
     follow_history(attempt.state(), share.window_start, move);
     if (!move.file_until) return;
     move.needs_another_check = true;

@@ -275,6 +275,22 @@ TEST_F(Archived, AMonthInOneGoPassesThroughAWindowOfADay) {
   expect_all_stored();
 }
 
+TEST_F(Archived, AGapThatEndsDuringTheLastFilingLetsTheHistoryCatchUp) {
+  begin(2, 20);
+  send(10);
+  await_window(9);
+  send(0);
+  for (uint64_t hour = 11; hour <= 30; ++hour) send(hour);
+  await_window(29);
+  EXPECT_LE(state().latest()->stored_start(), time_of(0));
+  world().spawn([&] { send(31); });
+  ASSERT_TRUE(world().run_until([&] { return state().history.filing.has_value(); }, 300s, 100us));
+  let_expire();
+  await_window(30);
+  await_history(12);
+  expect_all_stored();
+}
+
 TEST_F(Archived, AnAcknowledgementTellsTheWindowFromTheHistory) {
   begin(2, 5);
   send(10);
