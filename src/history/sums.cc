@@ -26,6 +26,18 @@ class Sums {
     }
   }
 
+  // The one position that all of its cells have, or else their one source's, or else all.
+  Range shared_range() const {
+    const Cell& first = cells_.front().first;
+    const Position position = first.position();
+    Range shared{position, position};
+    for (const auto& [cell, count] : cells_) {
+      if (cell.keys[flows::kSrc] != first.keys[flows::kSrc]) return {};
+      if (cell.position() != position) shared = slice_of(first.keys[flows::kSrc]);
+    }
+    return shared;
+  }
+
   // Those cells with the counts that this has for them, which it then gives up.
   Entries added_to(const Entries& entries) {
     Entries sums(kModes);
@@ -57,6 +69,10 @@ class Sums {
 
     bool operator==(const Cell&) const = default;
 
+    Position position() const {
+      return cell_position(kModes, Atom::kFibre, [this](int mode) { return keys[mode]; });
+    }
+
     template <class State>
     friend State AbslHashValue(State state, const Cell& cell) {  // NOLINT(*-identifier-naming)
       for (const Key key : cell.keys) state = State::combine(std::move(state), key.high, key.low);
@@ -74,6 +90,21 @@ class Sums {
   std::vector<std::pair<Cell, double>> cells_;
 };
 
+// The parts of a range that has too many cells, from last to first. Those of one source or fibre
+// get a part of their own, which halving would take dozens of scans to reach.
+std::vector<Range> parts_of(Range range, Range crowded) {
+  const Range inner{std::max(range.first, crowded.first), std::min(range.last, crowded.last)};
+  if (inner == range || inner.first > inner.last) {
+    const Position middle = range.first + (range.last - range.first) / 2;
+    return {{middle + 1, range.last}, {range.first, middle}};
+  }
+  std::vector<Range> parts;
+  if (inner.last < range.last) parts.push_back({inner.last + 1, range.last});
+  parts.push_back(inner);
+  if (range.first < inner.first) parts.push_back({range.first, inner.first - 1});
+  return parts;
+}
+
 bool visit_over(Scan scan, const HistoryView& base, const HistoryView& others,
                 sealed::Filter filter, size_t most_held, Visitor visitor) {
   for (std::vector<Range> left{filter.range}; !left.empty();) {
@@ -88,8 +119,7 @@ bool visit_over(Scan scan, const HistoryView& base, const HistoryView& others,
     });
     if (!goes_on) return false;
     if (!fits) {
-      const Position middle = range.first + (range.last - range.first) / 2;
-      left.insert(left.end(), {{middle + 1, range.last}, {range.first, middle}});
+      std::ranges::copy(parts_of(range, sums.shared_range()), std::back_inserter(left));
       continue;
     }
     const auto add = [&](const Entries& entries) {

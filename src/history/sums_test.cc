@@ -65,6 +65,26 @@ TEST(Sums, GiveEachNonzeroOnceHoweverFewFitInMemory) {
   }
 }
 
+// Halving alone takes 32 steps to reach a source, and as many to reach one of its fibres.
+TEST(Sums, ReachABusySourceOrFibreInAFewScans) {
+  for (const uint64_t fibres : {1, 8}) {
+    Parts parts(0);
+    Counts& cells = parts.counts.emplace_back();
+    for (uint64_t i = 0; i < 8; ++i) cells[{{0, 1}, {0, i % fibres}, {}, {0, i}}] = 1;
+    parts.view.late.push_back({0, {{0, 0}, {0, 7}}});
+    int scans = 0;
+    const auto scan = [&](const auto& some, const sealed::Filter& filter, Visitor visitor) {
+      scans += !some.late.empty();
+      return parts(some, filter, visitor);
+    };
+    size_t found = 0;
+    const auto count = [&](const tensor::Entries& some) { return found += some.size(), true; };
+    EXPECT_TRUE(visit_sums(scan, parts.view, {}, 4, count));
+    EXPECT_EQ(found, cells.size());
+    EXPECT_LE(scans, 10) << fibres;
+  }
+}
+
 TEST(Sums, StopWhenTheVisitorSaysSo) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     const Parts parts(seed);
