@@ -21,3 +21,72 @@ The machines had 4 virtual cores and 16 GB each, in three zones, with TLS. Their
 - **The machines waited for one.** The root searched the core on one thread, and did ten times the median node's work. It was also the leader, and had a third of its time taken by its host.
 - **Its search made it look slow.** After 50 s it was left out for keeping all others waiting, which ended the refresh. It came back 40 s later, which ended another.
 - **The backlog was not seen.** Senders had 90M entries in flight, but each refresh made the queues refuse them, and the next admission was small. That is [the second state](pace.md), which one machine shows only under a paced feed.
+
+## The second try reached 14 billion
+
+The same kinds of machines and the same stream, on 3f4ea83e, which has the new pace, checks on cores and the one-pass surveys. Every figure is from one run. It took 174 core-hours.
+**We stopped the load at 19.2 of its 45 billion entries,** since its refreshes would have taken another half hour. So this is under half of the full size, and no bin expired in it.
+
+| | It took | The limit | How the limit was counted |
+|---|---|---|---|
+| Loading 19.2G entries, until published | 34 min | 7 min | The senders' three tunnels, at the 45M entries/s that they reached at best. The nodes' cores would need 17 s, at floors of 170 ns an entry |
+| The refresh at 10.3G cells | 445 s | 5 s | Seven sweeps of 13 ns a cell on 188 cores |
+| Freshness at 1.5M entries/s with 400 readers | p50 0.88 s, p99 1.72 s, worst 2.7 s | 0.07 s | 68 hops of half the least round trip, 2 ms. By default versions are spaced about 1 s apart |
+| An acknowledgement | p50 0.63 s, p99 1.33 s | 0.01 s | Ten such hops. It waits for the next version |
+| A read | p50 22 ms, p99 103 ms | 6 ms | Six hops |
+| Busy cores in that feed | 14.9 of 188 | 0.7 | Floors of 485 ns an entry |
+
+The feed ran for 150 s on 47 nodes and 14.1G nonzeros, with no refusal, and passed its audit. It held no refresh and no full survey.
+
+### Phases
+
+Times run from when half of the nodes had begun, and are means. The shares are of the nodes' time until 90% had finished, and the rest of each row is nodes that were done. Computing includes waits for helpers or for a core.
+
+| Phase | Runs | Half done, ms | 90% | The last | Computing | Sending | Disk | Waiting for other nodes | Own work of the busiest and the median node, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| **The feed:** waiting for the next step | 228 | 504 | 513 | 519 | 0% | 0% | 0% | 98% | 4, 0 |
+| Delivery | 146 | 35 | 45 | 51 | 13% | 3% | 0% | 62% | 23, 7 |
+| Apply | 146 | 9 | 28 | 72 | 33% | 0% | 3% | 0% | 66, 8 |
+| The model's step | 146 | 192 | 201 | 206 | 13% | 1% | 0% | 81% | 65, 26 |
+| Merge | 146 | 2 | 11 | 21 | 16% | 0% | 0% | 0% | 10, 2 |
+| A check, beside the rounds | 5 | 996 | 1,006 | 1,011 | 50% | 0% | 0% | 49% | 818, 511 |
+| A flush, beside them | 2 | 1,707 | 1,718 | 1,722 | 29% | 1% | 0% | 69% | 1,114, 486 |
+| **The load:** delivery | 1,125 | 263 | 300 | 331 | 16% | 3% | 0% | 69% | 177, 48 |
+| Apply | 1,123 | 75 | 150 | 278 | 53% | 0% | 1% | 0% | 239, 74 |
+| A save | 18 | 20,053 | 20,096 | 20,164 | 28% | 1% | 1% | 69% | 11,476, 5,963 |
+| A refresh | 7 | 165,761 | 165,781 | 165,807 | 43% | 0% | 0% | 56% | 127,822, 70,080 |
+
+Whole machines were idle for 77% of the feed, and in the kernel for 13% against 6% outside it. In the refresh of 445 s they were idle for 48%.
+
+**Who was last.** Collective phases end together, so the tail shows in *apply*, and the others then wait for it. In the feed it was node 45 in a quarter of the rounds, and its host took 21% of its time, against 3% for the mean machine. At 5M/s it was nodes 29 and 26, with 32% and 27%.
+Work was even, at 1.02 in a round. So the tail is slower machines. In refreshes the root had the most work in five of seven.
+
+### What an entry costs there
+
+Three nodes' profiles gave 8,200 to 10,800 ns an entry in the feed. This is the middle one.
+
+| Stage | ns |
+|---|---|
+| Messages, wake-ups and all else | 4,570 |
+| HTTP, intake and readers. Over half is appending fragments to the disk | 2,330 |
+| Rounds and flushes | 1,130 |
+| Apply and merge | 870 |
+| Checks | 510 |
+| Surveys | 320 |
+| Delivery, staging and saves | 400 |
+
+**Two thirds is fixed cost for each message and each small write,** which one machine hardly shows. Every stripe is a fragment on every node, and a round is 146 MB.
+
+### What gave way
+
+- **Refreshes were 57% of the load.** They took 38 s at 0.8G cells, 198 s at 3.7G, 102 s at 4.0G and 445 s at 10.3G. Release 0.4.0 took 59 s at 7.8G on fewer cores, so this is a regression. In a worker's samples 17 to 21% was `renumber_column`, and 11 to 19% the MTTKRP itself. [Counted from the code](checks-on-cores.md), a refresh that settles makes 40 passes or more, and each is repeated for every slab of destinations.
+- **One machine that answered late was left out three times, and taken back twice.** Each return or exit was a new attempt, and after each the load gave way to a refresh. One exit replayed 2.1G entries, in 58 s. We then stopped that node.
+- **At 5M entries/s versions kept coming,** with a model's step of 330 ms. A node was then killed, and the next version came 5.6 s later. But 14 s after that a version waited for 29 s, behind checks of 23 and 14 s that ran beside a survey. We left before this run's audit had ended, so it has no figure for freshness.
+- **A full survey took 172 s** beside a save, and one of beacons 166 s beside a refresh.
+
+### What to do, in order
+
+1. Make a refresh few passes, each of which reads a cell once.
+2. Keep a load a load through a new attempt, and take a node back only once it has kept pace for longer each time.
+3. Find why the first checks after a failure take twenty times as long.
+4. Write fewer and larger stripes, and send fewer messages for each round.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 // Decisions about a model's components that need only its Gram matrices.
 
 #include "cp/algebra.h"

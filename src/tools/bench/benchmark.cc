@@ -144,6 +144,7 @@ class Benchmark {
     complete_ = uncovered == 0;
 
     std::vector<double> acknowledgements;
+    acknowledgements.reserve(deliveries.size());
     for (const Delivery& it : deliveries)
       acknowledgements.push_back(to_seconds(it.acknowledged - it.due));
     const double seconds = std::max(fed.seconds, to_seconds(freshness.last_covered - fed.start));

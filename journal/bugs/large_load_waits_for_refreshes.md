@@ -1,0 +1,7 @@
+# large_load_waits_for_refreshes
+
+**Open.** Found by a model loading 48 machines. A full refresh took 445 s at 10 billion cells, and each failure during the load brought on another. Refreshes were over half of the load's time. [The run](../where-the-time-goes.md#what-gave-way) has the figures and the likely causes.
+
+After a kill in the feed that followed, one version waited 29 s for two checks.
+
+**Test.** None yet. It has been seen only on separate machines, with `bench/on_machines.sh`.
