@@ -10,7 +10,7 @@ One machine runs an hour of the stream in half a minute, on a hundredth of the t
 
 The machines had 4 virtual cores and 16 GB each, in three zones, with TLS. Their hosts took 0 to 56% of their processor time away, and 12% of the median one's. Three machines of 8 cores sent `--window 30G --seed 270110` as fast as it was accepted. The build was 55b51144 with a timeline.
 
-**In 190 s the cluster took 86M entries and made 14 rounds.** 0.6.0 loaded such a cluster at 50M a second. So we ended the run, after 18 core-hours.
+**In 190 s the cluster took 86M entries and made 14 rounds.** 0.6.0 loaded 63 such machines at 50M a second. So we ended the run, after 18 core-hours.
 
 | Phase | Runs | Half done, ms | 90% | The last | Computing | Waiting for other nodes | The busiest node's own work, and the median one's, ms |
 |---|---|---|---|---|---|---|---|
@@ -79,7 +79,7 @@ Three nodes' profiles gave 8,200 to 10,800 ns an entry in the feed. This is the 
 
 ### What gave way
 
-- **Refreshes were 57% of the load.** They took 38 s at 0.8G cells, 198 s at 3.7G, 102 s at 4.0G and 445 s at 10.3G. Release 0.4.0 took 59 s at 7.8G on fewer cores, so this is a regression. In a worker's samples 17 to 21% was `renumber_column`, and 11 to 19% the MTTKRP itself. [Counted from the code](checks-on-cores.md), a refresh that settles makes 40 passes or more, and each is repeated for every slab of destinations.
+- **Refreshes were 57% of the load.** They took 38 s at 0.8G cells, 198 s at 3.7G, 102 s at 4.0G and 445 s at 10.3G. Release 0.4.0 took 59 s at 7.8G on fewer cores, so this is a regression. In a worker's samples 17 to 21% was `renumber_column`, and 11 to 19% the MTTKRP itself. Counted from the code, a calm refresh makes about 8 passes, one with a lift 17 and one that settles 40 or more, and each is repeated for every slab of destinations.
 - **One machine that answered late was left out three times, and taken back twice.** Each return or exit was a new attempt, and after each the load gave way to a refresh. One exit replayed 2.1G entries, in 58 s. We then stopped that node.
 - **At 5M entries/s versions kept coming,** with a model's step of 330 ms. A node was then killed, and the next version came 5.6 s later. But 14 s after that a version waited for 29 s, behind checks of 23 and 14 s that ran beside a survey. We left before this run's audit had ended, so it has no figure for freshness.
 - **A full survey took 172 s** beside a save, and one of beacons 166 s beside a refresh.
