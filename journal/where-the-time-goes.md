@@ -90,3 +90,21 @@ Three nodes' profiles gave 8,200 to 10,800 ns an entry in the feed. This is the 
 2. Keep a load a load through a new attempt, and take a node back only once it has kept pace for longer each time.
 3. Find why the first checks after a failure take twenty times as long.
 4. Write fewer and larger stripes, and send fewer messages for each round.
+
+## One machine
+
+29e4a275 and 15d209be ran in turn, three times each, on 32 quiet cores. Today's benchmark drove both, and every run passed its audit. It times half a turn of the window, with the work that is owed.
+
+    tidecp bench --server PROGRAM --window 100M --timed-hours 4 --nodes 1 --seed 811027
+
+| | 0.7.0 | 15d209be |
+|---|---|---|
+| Thousands of entries/s a core | 159, 188, 171 | 267, 214, 270 |
+| Freshness p99, s | 1.9, 1.0, 6.7 | 1.0, 1.8, 1.7 |
+| The preload, M entries/s | 3.2, 3.6, 3.7 | 4.3, 4.2, 5.7 |
+| Peak memory in the timed load, bytes a nonzero | 41, 39, 27 | 39, 43, 43 |
+| The same with the preload | 45, 41, 29 | **53, 58, 61** |
+
+So the median is 1.6 times 0.7.0's, against a target of 4. Seven tenths of the time is still background work. The preload's memory has grown by far more than the tenth that is allowed, for a cause that we have not traced.
+
+A cold start (`--seed 570113 --preload 10M --rate 1M --seconds 25`) had a p99 of 10.7, 4.0 and 11.2 s, with no refusal. [0.7.0 had](pace.md) 18 to 21 s on that seed.
