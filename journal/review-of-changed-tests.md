@@ -296,3 +296,11 @@ A model that had written none of these changes read every hunk that removes a li
 | `KeepsALabelThatBecameHeavyLittleByLittle` | It is back, for the slices that probes keep up |
 | `CheckTest.LeavesItClosedOnceTheRefreshIsFarOverdue`, `Looks.KeepTheGateOpenBesideASweepUntilItIsFarOverdue` | **The product is looser, by design.** Age alone closes the gate once half of the energy is unswept, where it did at 4 to 12%. Until then the rows' loss is booked as debt. The second test was disabled before, and now wants the gate open until 0.4 and not 0.25. [The 2% with that](checks-on-cores.md#the-2) was 0.990 at worst, in few versions |
 | `ALonePatternAmongLightLabelsCountsOnce` | A core leaves out a lone cell that is light in two modes, so the old scene has none to start from. The test gives the weights itself, and wants the same energy |
+
+## Changed with no second reader yet
+
+| Test | Change | Why |
+|---|---|---|
+| `test_later_hours_get_into_a_cluster_that_a_surge_has_filled` | It waits for a version with a window before it fills the cluster. No assertion changed. | It failed once with `memory_busy`, a second after the start. In 12 of 12 starved probes the surge was first refused while version 1, which has no window, was the latest. The reserve for later hours needs a window, so the small batch then passed only if the surge had left room for it. The failure itself did not recur. |
+| `Teams.AnyOneLostChunkFailsTheTeamWithNoSuspect` | The copy is lost too. | [Small parcels are sent again](resent-parcels.md). |
+| `test_too_many_rows_are_refused` | A `limit` is now answered, and compared with the rows. | [First rows](first-rows.md). |

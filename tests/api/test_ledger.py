@@ -68,6 +68,8 @@ def surge(cluster: Cluster) -> Iterator[Reply]:
 def test_later_hours_get_into_a_cluster_that_a_surge_has_filled(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1, "--retain-hours", 3, "--memory-limit-mb", 200, rank=2)
     replies = surge(cluster)
+    # Until a version has a window, no hour is later than it, and a refusal only asks to wait for that version.
+    eventually("a window", lambda: latest(cluster, next(replies).json()["version"])["window_start"])
 
     stored, hours = 0, 0
 
