@@ -69,7 +69,7 @@ def test_later_hours_get_into_a_cluster_that_a_surge_has_filled(start_cluster: S
     cluster = start_cluster(1, "--retain-hours", 3, "--memory-limit-mb", 200, rank=2)
     replies = surge(cluster)
     # Until a version has a window, no hour is later than it, and a refusal only asks to wait for that version.
-    eventually("a window", lambda: latest(cluster, next(replies).json()["version"])["window_start"])
+    eventually("a window", lambda: bool(latest(cluster, next(replies).json()["version"])["window_start"]))
 
     stored, hours = 0, 0
 
