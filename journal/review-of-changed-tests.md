@@ -297,7 +297,9 @@ A model that had written none of these changes read every hunk that removes a li
 | `CheckTest.LeavesItClosedOnceTheRefreshIsFarOverdue`, `Looks.KeepTheGateOpenBesideASweepUntilItIsFarOverdue` | **The product is looser, by design.** Age alone closes the gate once half of the energy is unswept, where it did at 4 to 12%. Until then the rows' loss is booked as debt. The second test was disabled before, and now wants the gate open until 0.4 and not 0.25. [The 2% with that](checks-on-cores.md#the-2) was 0.990 at worst, in few versions |
 | `ALonePatternAmongLightLabelsCountsOnce` | A core leaves out a lone cell that is light in two modes, so the old scene has none to start from. The test gives the weights itself, and wants the same energy |
 
-## Changed with no second reader yet
+## Three late changes
+
+A second reader found the first two as strict as before. The first no longer covers a surge before any window exists, and nothing checks that the refusal then ends. The third has had no second reader.
 
 | Test | Change | Why |
 |---|---|---|

@@ -271,9 +271,12 @@ TEST(Teams, AnyOneLostSmallChunkIsSentAgain) {
       Cluster cluster(lost, 4, {}, {.most_direct = most_direct});
       sent = 0;
       cluster.world.fabric().set_filter([&](NodeId, NodeId, Lane, BytesView message) {
-        return message[0] != Chunk::kKind || sent++ != lost;
+        return message[0] != Chunk::kKind || message.size() > (16 << 10) || sent++ != lost;
       });
       const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
+        const Bytes large(500'000, 'b');
+        EXPECT_TRUE(team.exchange({"a", large, "", "c"}).back().size() ==
+                    (std::array<size_t, 4>{1, large.size(), 0, 1}[team.seat()]));
         every_call(100)(env, team);
         env.locked([&] { env.sleep(5s); });  // A member that has left keeps no copies.
       });
