@@ -1,6 +1,7 @@
 // Runs a range of seeds in parallel processes, or replays one with its log.
 
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -13,7 +14,8 @@
 namespace tidecp::simulation {
 namespace {
 
-constexpr unsigned kMostSecondsPerSeed = 600;
+// Of processor time, since a busy machine may give a job little. A seed never waits for real time.
+constexpr itimerval kMostForOneSeed{.it_interval = {}, .it_value = {.tv_sec = 600, .tv_usec = 0}};
 constexpr size_t kMostJobs = 256;
 
 struct Settings {
@@ -57,7 +59,7 @@ void work(const Settings& settings, size_t job, Board& board, Time deadline) {
   while (std::chrono::steady_clock::now() < deadline) {
     const uint64_t offset = board.taken++;
     if (offset >= settings.seeds) break;
-    alarm(kMostSecondsPerSeed);
+    setitimer(ITIMER_PROF, &kMostForOneSeed, nullptr);
     play(settings, board.running[job] = settings.first + offset, board, seeds_by_mark);
   }
   if (!settings.marks || job != 0) return;
