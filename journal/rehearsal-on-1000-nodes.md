@@ -5,3 +5,28 @@
 1,000 nodes have not run since 0.4.0. Pulses, the scheduler, checks on cores and deferred restarts have since been tried on 48 machines at most, and on 1,000 nodes only in the simulation, where a message costs nothing.
 **Do 1,000 nodes on separate machines still found a cluster, take a load, keep a feed fresh and outlive a cut of nearly half? What gives way first?**
 One machine cannot say, since its connections open at once and none of its nodes is late alone. The smallest rig that can is 100 small machines with ten nodes each, and a tensor of a billion nonzeros or less.
+
+## The first run could not be loaded
+
+The build was 32f204d9, on 100 machines of 2 virtual cores and 8 GB, with TLS. Each node had one thread. It is one run, of 34 core-hours.
+
+| | Result |
+|---|---|
+| Founding | 16 s, and all 1,000 computed 15 s later. No node was ever left out by mistake |
+| Idle | 18% of a machine, and 30% of the leader's. A node held 80 MB, and the leader and each writer 300 to 550 |
+| A load, with 160 batches of 100,000 in flight | **700,000 entries in 150 s,** in five versions, with 5,400 refusals |
+| The same with 200 batches of 10,000 | 4.2M entries in 100 s |
+| The leader and 489 others are cut off, at 5M cells | A new leader after 5 s, the cells back after 38 s, and a version after 73 s |
+
+| Phase | Runs | Half done, ms | 90% | The last | Waiting for other nodes | Own work of the busiest and the median node, ms |
+|---|---|---|---|---|---|---|
+| A refresh | 12 | 17,377 | 19,053 | 19,095 | 94% | 12,453 and 209. The root every time |
+| The model's step | 54 | 1,275 | 1,290 | 1,349 | 97% | 203 and 21 |
+| A check | 10 | 991 | 1,004 | 1,045 | 97% | 457 and 17 |
+| A flush | 3 | 2,238 | 2,260 | 2,336 | 93% | 717 and 113 |
+
+- **The second state is back where storing a batch takes seconds.** During a refresh all batches were refused. After it the first stripe to arrive, of one or two batches, began a round, which doubled the tensor and so needed the next refresh. The pace sees only what waits in queues, and not what was turned away, so it never saw a backlog.
+- **999 nodes waited for one thread.** The first refresh, of 100,000 cells, took 37 s, of which the root computed for 21.
+- **A refused batch had first been sent on to its writer.** Each node that clients used sent 56 MB in two minutes.
+- **Large stripes go directly,** so each writer opened 2,500 connections. Others logged hundreds of "stream truncated", and writers "refused a connection: Bad file descriptor".
+- **After the cut,** the rows took 14 s and the other bins 13 s more. A recovery's team ended once, a second election followed, and then the gate waited 31 s for a refresh. The 510 nodes sent 80 GB in those 75 s, for a log of 68 MB.
