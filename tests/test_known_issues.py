@@ -1,4 +1,4 @@
-"""Those that the README lists, each expected to fail. `./dev test` runs them last, as they disturb other tests.
+"""Those of docs/known-issues.md, each expected to fail. `./dev test` runs them last, as they disturb other tests.
 
 Some rest on a race, so one may pass now and then. A fix replaces its script with an ordinary test.
 """
