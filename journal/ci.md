@@ -23,3 +23,9 @@ The whole took 699 s. Each figure is one run, with a warm compiler cache, on a m
 - Reusing the fuzzer's build for the sanitizers would spare a preset, but it also counts every branch, which the simulation does not need. It was not timed.
 
 The longest single test is that of forgotten ids, at 240 s. The next gain would come from starting it first.
+
+## A failure that the log did not show
+
+One whole run failed although its tests and linters had passed, and only the end of its log was kept. That left the sanitizers' stage, whose 200 seeds all pass by themselves.
+A seed was taken for hung after 600 s by the clock, and the stage runs at the lowest priority. Seed 54 takes 83 s of processor time there, and the next longest 33 s. So it fails once it gets under a seventh of a core, and in two earlier runs the stage had taken 679 and 1,089 s.
+That is the likely cause, and we have not seen it happen. The limit is now 600 s of processor time, which catches any loop. A seed never waits for real time. And a run now ends with the last lines of each stage that failed.
