@@ -59,10 +59,10 @@ A model that had written none of this used it on three nodes with TLS.
 | Nine of ten ways to write another site's address in a note passed, such as `src:203.0.113.1` or an arrow. | Notes were split at a list of marks. An address is now sought after any mark. |
 | A known-good entry showed south's author and reason after the table had given its host to north. | They follow the rule for notes. |
 
-Two stay open, with tests in `test_sites_apart.py`:
+Two stayed open at first:
 
 - No collector from before 0.8.0 can keep its cursors with a bound token. The operator should be able to say whose an old sensor is.
-- `known_good_hides_a_scan_of_another_site`. An entry would have to keep its token's sites, and surveys pass over it where the other end is another site's. Surveys do not know the table of networks.
+- A bound token's known-good entry also hid its hosts' scans of another site from that site. [Entries now keep their sites](known-good.md#entries-of-some-sites).
 
 Of 52 ways in which people and spreadsheets save the table, none was misread. Eight were refused with their line, among them a title above the header. `South` and `south` are two sites, with no warning.
 

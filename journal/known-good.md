@@ -28,6 +28,23 @@ The price is that an excused fibre can still make a destination look popular, ju
 My first rules were pairs of key ranges. A site's IPv6 network has a range for each subnet, so one entry with a host and a peer could have made billions of pairs.
 Rules now hold lists of ranges. Hosts and peers each have a sorted index in which a range points to the one around it.
 
+## Entries of some sites
+
+North's entry for its own network hid its scan of south from south. The route checked only that one end was north's, and the survey then applied the entry to every peer.
+
+| Option | Outcome |
+|---|---|
+| Refuse a bound token's entry unless both ends are its own | No customer could excuse its scanner towards the internet |
+| Store the other sites' ranges in the entry | Wrong as soon as the table of networks changes |
+| The root sends those ranges with each survey's terms | Up to 64 MB for a full table, for quick surveys too |
+| **The entry keeps its sites, and each worker asks its own copy of the table** | Two look-ups for a fibre that the entry would excuse, and none without such entries |
+
+Such an entry is always narrowed, so its hosts' fibres are read and stay in the background. The root names its table by checksum, and a worker with another one first catches up with the leader. A new table calls for a survey.
+A worker that cannot read the table takes every host without `@SITE` to be another site's. That may list excused traffic for a while, but hides nothing and stops no survey.
+An entry stops applying when the table gives its host to another site, and that site never sees it. This replaced the rule that blanked its author and reason.
+
+A beacon or a distributed scan with public hosts of two sites can still fall below its least number of sources when one site excuses its own. The other site's hosts would not have been listed alone either.
+
 ## How an entry ends
 
 A record that deletes it would let one wrong clock destroy entries for good. So nothing is deleted: the survey's root compares the end with its clock, and hands the rules that hold to all workers.

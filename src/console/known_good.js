@@ -75,9 +75,9 @@ export function knownGoodPage(refresh) {
     showTotal();
   }
 
-  const row = ({ host, peer, port, reason, until, ended, author, time: added }) => [
+  const row = ({ host, peer, port, reason, until, ended, sites, author, time: added }) => [
     label("src", host),
-    peer ? label("dst", peer) : "Any",
+    peer ? label("dst", peer) : sites ? `Any of ${sites.join(", ")} or of no site` : "Any",
     port ?? "Any",
     el("span", { class: "reason" }, reason),
     until ? [ended && el("span", { class: "badge late" }, "Ended"), time(until)] : "No end",

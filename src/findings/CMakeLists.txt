@@ -1,1 +1,1 @@
-tidecp_folder(findings USES sealed absl::strings)
+tidecp_folder(findings USES networks sealed absl::strings)

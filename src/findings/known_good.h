@@ -2,10 +2,15 @@
 
 // What analysts have declared harmless, in keys. An entry excuses its hosts as sources, and as a
 // beacon's destination. A peer or a port narrows it to those fibres. A scan of such a host stays.
+// An entry of some sites excuses no fibre that has another site's host at either end.
 
 #include "findings/finding.h"
 #include "findings/networks.h"
 #include "findings/range_index.h"
+
+namespace tidecp::networks {
+class Table;
+}
 
 namespace tidecp::findings {
 
@@ -18,13 +23,20 @@ class KnownGood {
     flows::Network hosts;
     std::optional<flows::Network> peers;  // Unset for any.
     KeyRange ports = kAny;
+    std::vector<std::string> sites;  // Ascending, or none if it holds for all.
 
     bool operator==(const Rule&) const = default;
   };
 
   KnownGood() = default;
   explicit KnownGood(Networks hosts) : hosts_(std::move(hosts)) {}
-  KnownGood(std::span<const Rule> rules, const flows::Sites& sites);
+
+  // Only rules with sites need the table of networks. Without it, any host that has no @SITE may be
+  // another site's.
+  using Table = std::shared_ptr<const networks::Table>;
+  KnownGood(std::span<const Rule> rules, const flows::Sites& sites, Table table = nullptr);
+
+  static bool needs_table(std::span<const Rule> rules);
 
   // The hosts that are good with any peer and on any port.
   const Networks& hosts() const { return hosts_; }
@@ -43,22 +55,25 @@ class KnownGood {
   bool touches(const Finding& finding) const;
 
   bool operator==(const KnownGood& other) const {
-    return hosts_ == other.hosts_ && narrowed_ == other.narrowed_;
+    return hosts_ == other.hosts_ && narrowed_ == other.narrowed_ && table_ == other.table_;
   }
 
  private:
-  using Ports = std::vector<KeyRange>;
+  using Places = std::vector<size_t>;
 
   std::vector<KeyRange> peers_of(const Rule& rule) const;
+  bool may_be_of_other_site(Key host, const Rule& rule) const;
 
   flows::Sites sites_;
+  Table table_;
   Networks hosts_ = Networks::of({});
   std::vector<Rule> narrowed_;
 
-  // The narrowed rules that have the same hosts form a group, and `by_host_` has their places.
-  // Both take keys from Sites::in_order(), so a rule's size does not grow with its site's subnets.
-  std::vector<RangeIndex<Ports>> groups_;
-  RangeIndex<std::vector<size_t>> by_host_;
+  // The narrowed rules that have the same hosts form a group, which has their places by their
+  // peers. `by_host_` has the places of the groups. Both take keys from Sites::in_order(), so a
+  // rule's size does not grow with its site's subnets.
+  std::vector<RangeIndex<Places>> groups_;
+  RangeIndex<Places> by_host_;
 };
 
 }  // namespace tidecp::findings

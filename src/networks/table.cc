@@ -90,6 +90,12 @@ std::string_view Table::Finder::name_of(flows::Host host) {
   return {};
 }
 
+std::string_view Table::Finder::site_of(Key address) {
+  uint32_t place = longest_match({address});
+  while (place != kNone && table_.entries_[place].site == 0) place = table_.entries_[place].parent;
+  return table_.sites_[place == kNone ? 0 : table_.entries_[place].site];
+}
+
 Description Table::Finder::describe(flows::Host host, SiteTest is_shown) {
   Description it{name_of(host), host.site};
   for (uint32_t place = longest_match(host); place != kNone;) {

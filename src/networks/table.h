@@ -44,6 +44,7 @@ class Table {
     explicit Finder(const Table& table) : table_(table) {}
 
     std::string_view name_of(flows::Host host);
+    std::string_view site_of(Key address);  // Of a host that has no @SITE.
 
     // Rows of a site that is not shown give it no tags.
     Description describe(flows::Host host, SiteTest is_shown);

@@ -65,6 +65,8 @@ Shared<findings::KnownGoodList> FindingService::known_good(
     ledger_.confirm();
     const ledger::State& state = ledger_.state();
     if (change.empty()) return state.findings.known_good();
+    if (std::ranges::any_of(change.add, [](const auto& it) { return !it.sites.empty(); }))
+      readiness_.insist_on_upgrade("known-good entries of some sites", kLevel8);
     ledger_.propose(state.roster.protocol() < kLevel6
                         ? ledger::Record(trust_of(change, state.findings.trusted))
                         : ledger::Excuse{change});

@@ -11,6 +11,7 @@ namespace {
 
 // From when a node begins to read a table. Later requests are not held up for it.
 constexpr Duration kReadPatience = 5s;
+constexpr Duration kSurveyPatience = 60s;
 constexpr Duration kRetryPause = 1s;
 
 // Of a node's room. Reading a table takes about four times its size for a moment.
@@ -58,13 +59,21 @@ networks::Table NetworkService::read(const ledger::StoredNetworks& stored) {
   return networks::parse_csv(decompress(packed)).table;
 }
 
+// Whether it has the table that its ledger names.
+bool NetworkService::await_table(Time deadline) {
+  changed_->wait_until(
+      deadline, [&]() LOCKED { return wanted() == sought_ && (table_ || !failure_.empty()); });
+  return wanted() == sought_ && table_;
+}
+
+std::shared_ptr<const networks::Table> NetworkService::await(uint64_t checksum) {
+  if (ledger_.state().networks.checksum() != checksum) ledger_.confirm();
+  return await_table(env_.now() + kSurveyPatience) ? table_->pointer() : nullptr;
+}
+
 Shared<networks::Table> NetworkService::known() {
   return locked(env_, [&]() LOCKED {
-    const auto is_settled = [&]() LOCKED {
-      return wanted() == sought_ && (table_ || !failure_.empty());
-    };
-    changed_->wait_until((table_ ? env_.now() : sought_at_) + kReadPatience, is_settled);
-    if (wanted() == sought_ && table_) return *table_;
+    if (await_table((table_ ? env_.now() : sought_at_) + kReadPatience)) return *table_;
     throw Error(Code::kUnavailable, "this node has not read the table of networks yet{}{}",
                 failure_.empty() ? "" : ": ", failure_);
   });

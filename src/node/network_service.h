@@ -19,10 +19,14 @@ class NetworkService final : public serve::NetworkService {
   size_t most_bytes() override;
   Replaced replace(Bytes csv) override;
 
+  // As engine::Site::networks.
+  std::shared_ptr<const networks::Table> await(uint64_t checksum) LOCKED;
+
  private:
   using Stored = std::optional<ledger::StoredNetworks>;
 
   const Stored& wanted() const LOCKED { return ledger_.state().networks.table; }
+  bool await_table(Time deadline) LOCKED;
   void read_forever() LOCKED;
   networks::Table read(const ledger::StoredNetworks& stored);
 

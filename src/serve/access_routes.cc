@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "serve/documents.h"
 #include "serve/routes.h"
+#include "serve/site_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -28,12 +29,8 @@ json::object document_of(const std::string& name, const access::Token& token) {
 }
 
 void read_limits(const Call& call, access::Token& token) {
-  token.sites = call.list("site");
-  std::ranges::for_each(token.sites, flows::check_site_name);
-  findings::make_distinct(token.sites);
+  token.sites = checked_sites(call.list("site"));
   if (call.text("site") && token.sites.empty()) throw Error(Code::kInvalid, "site names no site");
-  if (token.sites.size() > access::kMaxSites)
-    throw Error(Code::kInvalid, "a token is bound to at most {} sites", access::kMaxSites);
   if (!token.sites.empty() && token.role == access::Role::kAdmin)
     throw Error(Code::kInvalid, "an admin cannot be bound to sites");
   if (const auto until = call.text("until")) token.until = parse_end(*until, token.created);

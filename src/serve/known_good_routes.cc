@@ -1,5 +1,7 @@
 #include <absl/strings/ascii.h>
 
+#include <boost/json/value_from.hpp>
+
 #include "findings/policy.h"
 #include "flows/number.h"
 #include "flows/timestamp.h"
@@ -49,7 +51,7 @@ std::string network_text(const std::string& given) {
 void append_entries(const json::value& item, uint64_t now, KnownGoodList& entries) {
   const Body body(
       item.is_object() ? item.get_object() : json::object{{"host", item}},
-      with_body({"host", "peer", "port", "reason", "until", "author", "time", "ended"}));
+      with_body({"host", "peer", "port", "reason", "until", "sites", "author", "time", "ended"}));
   const auto hosts = body.list("host").value_or(std::vector<std::string>());
   if (hosts.empty())
     throw Error(Code::kInvalid, "an entry needs a host, which is an address or a network");
@@ -61,6 +63,7 @@ void append_entries(const json::value& item, uint64_t now, KnownGoodList& entrie
   }
   if (const auto ports = body.scalar("port")) entry.ports = parse_ports(trimmed(*ports));
   if (const auto until = body.time("until")) entry.until = parse_end(trimmed(*until), now);
+  entry.sites = checked_sites(body.list("sites").value_or(Names()));
   for (const std::string& host : hosts) entries.emplace_back(entry).host = network_text(host);
 }
 
@@ -107,6 +110,7 @@ void reply_with(const KnownGoodList& list, uint64_t now, Call& call) {
                                    {"ended", it.has_ended(now)},
                                    {"author", text(it.author)},
                                    {"time", seconds(it.time)}});
+    if (!it.sites.empty()) entries.back().as_object()["sites"] = json::value_from(it.sites);
   }
   std::ranges::sort(hosts, {},
                     [](const json::value& it) { return std::string_view(it.get_string()); });
@@ -130,9 +134,13 @@ bool is_own(const SiteScope& scope, const KnownGoodEntry& entry) {
 // The table of networks may since have given an entry's hosts to another site.
 KnownGoodList seen_by(const std::optional<FindingScope>& scope, KnownGoodList list) {
   if (!scope) return list;
-  std::erase_if(list, [&](const KnownGoodEntry& it) { return !is_own(scope->sites(), it); });
+  const auto is_other = [&](const std::string& site) { return !scope->sites().has_site(site); };
+  std::erase_if(list, [&](const KnownGoodEntry& it) {
+    return !is_own(scope->sites(), it) ||
+           (!it.sites.empty() && std::ranges::all_of(it.sites, is_other));
+  });
   for (KnownGoodEntry& it : list) {
-    if (scope->is_stranger(it.author)) it.author = it.reason = "";
+    std::erase_if(it.sites, is_other);
     if (scope->names_foreign_host(it.reason)) it.reason.clear();
   }
   return list;
@@ -176,6 +184,8 @@ void change_list(const Services& services, Call& call) {
       throw Error(Code::kInvalid, "the entry for {} would end at {}, which has passed", entry.host,
                   flows::format_timestamp(*entry.until));
     }
+    for (const std::string& site : entry.sites) insist_on_site(call.caller(), site);
+    if (entry.sites.empty()) entry.sites = call.caller().sites;
     entry.author = call.caller().name;
     entry.time = now;
   }

@@ -224,6 +224,30 @@ def test_known_good_entries_keep_to_the_sites(provider: Provider) -> None:
     assert [it["host"] for it in provider.client(provider.south).known_good()] == ["10.77.9.9@south"]
 
 
+def test_a_site_excuses_no_traffic_of_another(secured: Secured) -> None:
+    cluster = secured.cluster
+    table = "198.51.100.0/24,,north\n203.0.113.0/24,,south\n"
+    ask(cluster, "PUT", "/v1/networks", table)
+    north, south = (client_for(cluster, secured.keys, it, "analyst") for it in ("north", "south"))
+    across = [("198.51.100.1", "203.0.113.1"), ("203.0.113.2", "198.51.100.8")]
+    excused = [("198.51.100.2", "198.51.100.9"), ("198.51.100.3", "192.0.2.1"), ("192.0.2.2", "198.51.100.7")]
+    put(cluster, "p/0", "".join(port_scan(*it) for it in across + excused))
+    await_findings(cluster, 5)
+    north.add_known_good("198.51.100.0/24")
+    north.add_known_good("0.0.0.0/0", peer="198.51.100.0/24")
+    eventually("the end of north's own scans", lambda: len(north.findings()) == 2)
+    assert len(south.findings()) == 2
+    assert [it["sites"] for it in north.known_good()] == [["north"], ["north"]]
+
+    ask(cluster, "PUT", "/v1/networks", f"{table}192.0.2.1,,south\n")
+    eventually("the scan of south's new host", lambda: south.findings(host="192.0.2.1"))
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    put(cluster, "p/1", port_scan("198.51.100.4", "192.0.2.4") + port_scan("198.51.100.5", "203.0.113.5"))
+    eventually("the new scan of south", lambda: south.findings(host="203.0.113.5"))
+    assert len(north.findings()) == len(south.findings()) == 4
+
+
 def test_a_query_for_another_site_is_refused_and_stops_no_node(provider: Provider) -> None:
     secured = provider.secured
     for node, path in zip(secured.cluster.nodes, ("/v1/query", "/v1/decompose"), strict=False):
@@ -274,7 +298,7 @@ def test_a_known_good_entry_shows_no_words_of_another_site(provider: Provider) -
     admin.add_known_good("198.18.0.3", reason="A monitor")
     entries = [(it["author"], it["reason"]) for it in north.known_good() if it["host"].startswith("198.18.")]
     admin.replace_networks(TABLE)
-    assert entries == [(None, None), ("admin.token", None), ("admin.token", "A monitor")]
+    assert entries == [("admin.token", None), ("admin.token", "A monitor")]
 
 
 def test_alerts_and_the_console_keep_to_the_sites(

@@ -26,6 +26,8 @@ struct NetworkBook {
 
   void apply(const Entry& entry, const ReplaceNetworks& replace);
 
+  uint64_t checksum() const { return table ? table->checksum : 0; }
+
   void name_objects(ObjectNames& names) const {
     if (table) names.insert(table->extent.object);
   }

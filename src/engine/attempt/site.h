@@ -37,6 +37,9 @@ struct Site {
   std::function<MemoryBudget()> budget = [] { return MemoryBudget(); };
   // Whether a longer window may add that to this node's share. It needs the lock.
   std::function<bool(const intake::Holdings&)> may_widen_by;
+  // The table of networks with that checksum or a later one, or null if this node cannot read it.
+  // It needs the lock, and may wait.
+  std::function<findings::KnownGood::Table(uint64_t checksum)> networks;
 };
 
 // What stays fixed during one attempt. It borrows the site.

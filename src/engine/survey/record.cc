@@ -24,6 +24,14 @@ std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt) {
   return findings::rules_of(*attempt.state().findings.known_good(), attempt.env().wall_seconds());
 }
 
+findings::KnownGood known_good_of(const Attempt& attempt,
+                                  std::span<const findings::KnownGood::Rule> rules,
+                                  const flows::Sites& sites, uint64_t networks_checksum) {
+  if (!findings::KnownGood::needs_table(rules)) return {rules, sites};
+  return {rules, sites,
+          locked(attempt.env(), [&]() LOCKED { return attempt.site.networks(networks_checksum); })};
+}
+
 // It needs the lock.
 void Recorder::read_components(const Attempt& attempt) {
   if (attempt.state().latest() == nullptr) return;
@@ -53,10 +61,11 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
     }
     findings::attribute(surveyed.findings, components_);
   }
-  const auto [rules, sites] = locked(attempt.env(), [&]() LOCKED {
-    return std::pair(known_good(attempt), attempt.state().sites.known);
+  const auto [rules, sites, networks] = locked(attempt.env(), [&]() LOCKED {
+    return std::tuple(known_good(attempt), attempt.state().sites.known,
+                      attempt.state().networks.checksum());
   });
-  now.known_good = findings::KnownGood(rules, sites);
+  now.known_good = known_good_of(attempt, rules, sites, networks);
   const auto [book, is_format5] = locked(attempt.env(), [&]() LOCKED {
     return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
   });

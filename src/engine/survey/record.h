@@ -9,6 +9,11 @@ namespace tidecp::engine {
 // The known-good entries that have not ended, by this node's clock. It needs the node's lock.
 std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt) LOCKED;
 
+// Those rules, with the table of networks if they need it. Call it without the lock.
+findings::KnownGood known_good_of(const Attempt& attempt,
+                                  std::span<const findings::KnownGood::Rule> rules,
+                                  const flows::Sites& sites, uint64_t networks_checksum);
+
 // The root's way to put surveys' results into the ledger.
 class Recorder {
  public:

@@ -19,6 +19,7 @@ struct Proposal {
   uint64_t retained_bins = 0;
   uint64_t bin_seconds = 0;
   uint64_t site_numbers = 0;
+  uint64_t networks_checksum = 0;
   uint64_t oldest_bin = UINT64_MAX;
 };
 
@@ -37,14 +38,15 @@ findings::Terms agree_on_terms(const Attempt& attempt, Team& team, Proposal own,
       throw Error(Code::kUnavailable, "this node does not know all of the sites yet");
     return attempt.state().sites.known;
   });
-  return {findings::KnownGood(agreed.known_good, sites), agreed.retained_bins, agreed.bin_seconds,
-          agreed.oldest_bin,
+  return {known_good_of(attempt, agreed.known_good, sites, agreed.networks_checksum),
+          agreed.retained_bins, agreed.bin_seconds, agreed.oldest_bin,
           static_cast<uint64_t>(std::clamp(attempt.budget().survey, kLeastBytes, kMostBytes))};
 }
 
 Proposal proposal_of(const Attempt& attempt) LOCKED {
   return {known_good(attempt), attempt.state().retention.bins,
-          attempt.settings.schema.bin_seconds(), attempt.state().sites.known.numbers()};
+          attempt.settings.schema.bin_seconds(), attempt.state().sites.known.numbers(),
+          attempt.state().networks.checksum()};
 }
 
 // The cells of the bins that are still filling, as if they had just arrived. A small share has time

@@ -3,6 +3,36 @@
 #include <ranges>
 
 namespace tidecp::findings {
+namespace {
+
+// The bits of the number that says which optional fields follow.
+constexpr uint8_t kHasEnd = 1;
+constexpr uint8_t kHasSites = 2;
+
+}  // namespace
+
+void KnownGoodEntry::write(wire::Writer& writer) const {
+  writer.put(host);
+  writer.put(peer);
+  writer.put(ports);
+  writer.put(reason);
+  writer.varint((until ? kHasEnd : 0) | (sites.empty() ? 0 : kHasSites));
+  if (until) writer.put(*until);
+  if (!sites.empty()) writer.put(sites);
+  writer.put(author);
+  writer.put(time);
+}
+
+KnownGoodEntry KnownGoodEntry::read(wire::Reader& reader) {
+  KnownGoodEntry entry{reader.get<std::string>(), reader.get<std::string>(),
+                       reader.get<PortRange>(), reader.get<std::string>()};
+  const auto fields = reader.get<uint8_t>();
+  if ((fields & kHasEnd) != 0) entry.until = reader.get<uint64_t>();
+  if ((fields & kHasSites) != 0) entry.sites = reader.get<std::vector<std::string>>();
+  entry.author = reader.get<std::string>();
+  entry.time = reader.get<uint64_t>();
+  return entry;
+}
 
 KnownGoodEntry::Scope KnownGoodEntry::scope() const {
   return {flows::parse_network(host),
@@ -16,7 +46,8 @@ std::optional<KnownGoodList> changed(const KnownGoodList& list, const KnownGoodC
   for (const KnownGoodEntry& entry : change.remove) next.erase(entry.scope());
   for (KnownGoodEntry entry : change.add) {
     KnownGoodEntry& listed = next[entry.scope()];
-    if (entry.reason.empty()) entry.reason = listed.reason;
+    if (entry.reason.empty() && (listed.sites.empty() || listed.sites == entry.sites))
+      entry.reason = listed.reason;
     listed = std::move(entry);
   }
   std::multimap<uint64_t, KnownGoodEntry::Scope> ended;
@@ -37,7 +68,7 @@ std::vector<KnownGood::Rule> rules_of(const KnownGoodList& list, uint64_t now) {
     const auto [host, peer, ports] = entry.scope();
     const KeyRange port_keys =
         ports == PortRange() ? KnownGood::kAny : KeyRange{{0, ports.first}, {0, ports.last}};
-    rules.push_back({host, peer, port_keys});
+    rules.push_back({host, peer, port_keys, entry.sites});
   }
   return rules;
 }

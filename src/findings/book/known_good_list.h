@@ -27,18 +27,27 @@ struct KnownGoodEntry {
   std::string author;
   uint64_t time = 0;  // When it was added, or zero if that is not known.
 
+  // Ascending. If there are any, it excuses no traffic of another site's hosts. An entry has them
+  // from protocol 8 on, and one without is stored as before.
+  std::vector<std::string> sites;
+
   Scope scope() const;  // Throws kInvalid.
   bool is_narrowed() const { return !peer.empty() || ports != PortRange(); }
   bool has_ended(uint64_t now) const { return until && *until <= now; }
 
   // Whether it is no more than a host, which is all that release 0.5.0 can store.
   bool is_bare() const { return !is_narrowed() && reason.empty() && !until; }
+
+  void write(wire::Writer& writer) const;
+  static KnownGoodEntry read(wire::Reader& reader);
 };
 
 using KnownGoodList = std::vector<KnownGoodEntry>;
 
 struct KnownGoodChange {
-  KnownGoodList add;  // Each replaces the entry of its scope, but keeps its reason if it has none.
+  // Each replaces the entry of its scope. With no reason it keeps the old one, unless that was
+  // given for other sites.
+  KnownGoodList add;
   KnownGoodList remove;  // Only their scopes matter.
   uint64_t now = 0;
 

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "findings/book/known_good_list.h"
+#include "networks/csv.h"
 
 namespace tidecp::findings {
 namespace {
@@ -36,6 +37,27 @@ TEST(KnownGood, CoversJustWhatSomeRuleHas) {
       });
       ASSERT_EQ(known.covers(fibre[0], fibre[1], fibre[2]), is_covered);
     }
+  }
+}
+
+TEST(KnownGood, AnEntryOfSomeSitesCoversNoHostOfAnother) {
+  const auto sites = flows::Sites().with({"north"}).with({"south"});
+  const KnownGoodList list{{.host = "198.51.100.1", .until = 9, .sites = {"north"}}};
+  const std::vector rules = rules_of(wire::decode<KnownGoodList>(wire::encode(list)), 0);
+  const Shared table(
+      networks::parse_csv("198.51.100.0/24,,north\n203.0.113.0/24,,south\n203.0.113.1,Mail,\n")
+          .table);
+  const KnownGood known(rules, sites, table.pointer());
+  const Key own = host("198.51.100.1");
+  for (const Key peer :
+       {host("198.51.100.2"), host("192.0.2.1"), sites.key_of(host("10.0.0.1"), "north")}) {
+    EXPECT_TRUE(known.covers(own, peer, {}));
+    EXPECT_TRUE(known.excuses_call(peer, own, {}));
+    EXPECT_FALSE(KnownGood(rules, sites).covers(own, peer, {}));
+  }
+  for (const Key peer : {host("203.0.113.1"), sites.key_of(host("10.0.0.1"), "south")}) {
+    EXPECT_FALSE(known.covers(own, peer, {}));
+    EXPECT_FALSE(known.excuses_call(peer, own, {}));
   }
 }
 

@@ -51,6 +51,9 @@ std::string line_of(const json::value& entry, bool is_long) {
   };
   add("peer", "peer");
   add("port", "port");
+  if (const json::value* sites = entry.as_object().if_contains("sites"))
+    line +=
+        fmt::format(" for {}", fmt::join(json::value_to<std::vector<std::string>>(*sites), ","));
   add(entry.at("ended").as_bool() ? "ended" : "until", "until");
   if (is_long) {
     add("added", "time");
