@@ -2,7 +2,7 @@
 
 **Found by:** the measurements of release 0.4.0
 
-**Fixed:** by [open sums](../open-sums.md), which replaced all the mechanisms on this page. Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
+**Fixed:** by [open sums](../open-sums.md), which replaced most mechanisms on this page, and by [weighing bursts](#two-causes). What is left is a limit of the method. Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
 within 10% of their least-squares row at the worst of 30 checks, and 99.9% at the median. Nearly all of the others were destinations. The part that
 lasted after a crash is [row_lags_for_good_after_restart](row_lags_for_good_after_restart.md).
 
@@ -142,3 +142,48 @@ The likely cause is that a light source's row is little but the entry of its one
 On the standard stream of that size it was under 0.1% and 0.2%.
 
 Rows that are owed after a failure are now solved by the hosts' own job, so no round waits for that pass.
+
+## Two causes
+
+Every earlier attempt counted wrong rows, and none asked how large they were. Listing them by energy, and beside their hosts' own cells, showed two kinds with nothing in common.
+These are sources on `many-campaigns`, at the worst check of each kind. An error is the norm of what the row predicts wrongly.
+
+| Kind | At 5M cells, seed 7131 | At 45M, seed 6101 | The row's share of its host's energy | Worst error, of the host's traffic |
+|---|---|---|---|---|
+| Strong rows | 28 of 36,000 | 229 of 96,000, and growing sixfold in each 2% of the stream | Up to 98% | 15% |
+| Leaks | 378 | 1,753 | Under 0.7%, and 0.03% in the middle | 1.8% |
+
+### Strong rows: a bug
+
+We guessed at blended components, as this page had. But the component of the first such row had three servers and one port, and none of them had moved in the third digit.
+The source had twelve cells, each with eight times the mean energy, and had just got three more. They waited for a flush, because **a burst was a count of cells**, with each taken to be a typical one.
+
+A burst is now weighed by energy. That alone left one wrong strong row in seven checks, where there had been up to 22. Several batches come between flushes, so the share was also halved, to 4.5%, and then there was none: at 5M cells, and in six checks at 45M.
+
+It costs what those cells' rows do. On the standard stream at 100M cells, bursts are now 1 to 2% of a batch, and a tenth to a half of what a quick round keeps. On `many-campaigns` rounds took 0.37 us an entry, and 0.38 before.
+The test is `AHeavyCellOfAStrongSourceDoesNotWait`.
+
+A burst is still judged within one batch. One host that trickles a tenth of its whole traffic between two flushes lags until the second. If many do, the flush counts them as surprises and nothing waits.
+
+### Leaks: a limit
+
+These are the clients and servers of services that have no component. A few stray cells tie such a server to some other component, with an entry of 0.003 to 0.04 of that column. Each client's row is then just that entry times its cells.
+Solving the clients feeds the server, and solving the server feeds the clients, with a gain that is the ratio of the two patterns' energies. The weakest components are about as strong as the strongest patterns without one, so that gain is near 1, and the rows move by a fixed share in each turn.
+
+**So no round can keep them within 10%, and neither does ALS.** With the stream stopped and all cells read, exact solves in turn found these many rows over 6% off:
+
+| | Sources | Destinations | Sources again |
+|---|---|---|---|
+| 5M cells | 926 of 36,295 | 52 of 331 | 962 |
+| 45M cells | 1,823 of 95,912 | 40 of 544 | 3,619 |
+
+Only running such a pattern to its end would settle them, which is a refit, and the next stray cell starts it again. The fit does not depend on them: the largest such error of a source had under a tenth of the energy of one cell.
+
+The manual therefore says what holds: for 99% of the hosts, a row is within 10% of its least-squares value **or within 2% of the host's own traffic**. `fit_study --measure-rows` prints both shares.
+
+| `many-campaigns`, at the worst check | Within 10%: sources, destinations | Within either bound |
+|---|---|---|
+| 5M cells, seed 7131, 60 checks | 98.7%, 98.2% | All |
+| 45M cells, new seed 8802, 12 checks | 99.7%, 99.6% | All, to four digits |
+
+**Wrong guess:** That a young service's rows needed its old cells. They needed only the new ones.

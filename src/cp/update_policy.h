@@ -50,7 +50,9 @@ struct UpdatePolicy {
   double least_fill = 0.1;   // An open bin will soon have this share of a time column's norm,
   double leap = 0.25;        // and may have this one.
   double least_strong = 40;  // The energy of a strong row. See settled.h.
-  double burst = 0.09;  // One batch's cells that have this share of a source's energy cannot wait.
+  // One batch's cells that have this share of a source's energy cannot wait. Several batches come
+  // between flushes, and together must move a row by under a tenth.
+  double burst = 0.045;
   double least_loud = 0.02;  // A loud row's shares of its columns' squares add up to this.
   // A *surprise* is a strong row that a flush moves by the first share, though it was not restless.
   // Patience keeps them below the second share of the read rows, and if it cannot, nothing waits.

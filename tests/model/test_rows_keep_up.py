@@ -7,17 +7,24 @@ import pytest
 
 from support.trial import TIDECP
 
-BLENDED = pytest.mark.xfail(reason="up to 3% of the rows lag where many services come and go")
+WITHIN_A_TENTH = "within 10%"
+AS_PROMISED = "within that or 2% of their traffic"
 
 
-@pytest.mark.parametrize(("scenario", "seed"), [("classic", 78), pytest.param("many-campaigns", 7131, marks=BLENDED)])
-def test_hosts_rows_keep_up_with_a_stream(pytestconfig: pytest.Config, scenario: str, seed: int) -> None:
+# Most services of many-campaigns have no component, so their hosts' rows hold next to nothing of their traffic.
+@pytest.mark.parametrize(
+    ("scenario", "seed", "least_shares"),
+    [("classic", 78, {WITHIN_A_TENTH: 0.99}), ("many-campaigns", 7131, {AS_PROMISED: 0.9998})],
+)
+def test_hosts_rows_keep_up_with_a_stream(
+    pytestconfig: pytest.Config, scenario: str, seed: int, least_shares: dict[str, float]
+) -> None:
     if not pytestconfig.getoption("issues_at_scale"):
         pytest.skip("give --issues-at-scale")
     stream = ("--scenario", scenario, "--seed", seed, "--entries", 11_000_000, "--hours", 11, "--retain-bins", 8)
-    study = ("--batch-entries", 25_000, "--preload", 8_000_000, "--lag-rounds", 3, "--checks", 15)
-    refits = ("--random-starts", 0, "--most-sweeps", 15, "--contests", 10)
-    command = [TIDECP.with_name("fit_study"), *stream, *study, *refits, "--measure-rows"]
+    study = ("--batch-entries", 25_000, "--preload", 8_000_000, "--lag-rounds", 3, "--checks", 60, "--most-sweeps", 0)
+    command = [TIDECP.with_name("fit_study"), *stream, *study, "--measure-rows"]
     text = subprocess.run([*map(str, command)], stdout=subprocess.PIPE, text=True, check=True).stdout
-    for hosts in ("sources", "destinations"):
-        assert float(re.findall(rf"{hosts} ([\d.]+)", text)[0]) >= 0.99, text
+    for measure, least in least_shares.items():
+        (worst,) = re.findall(rf"rows {measure}: sources ([\d.]+) .* destinations ([\d.]+)", text)
+        assert min(map(float, worst)) >= least, text

@@ -17,7 +17,8 @@ inline constexpr Verdict kStrong = 2;  // No single cell can move it much.
 inline constexpr Verdict kLoud = 4;    // It is much of some column, so one of its cells pulls hard.
 inline constexpr Verdict kAudible = 8;  // It is not so faint that it counts as zeros.
 inline constexpr Verdict kUnjudged = 16 | kRestless | kAudible;  // It may not even exist.
-// The upper bits are the logarithm of how many cells make a *burst*, which moves the row much.
+// The upper bits are the logarithm of how many typical cells make a *burst*, which moves the row
+// much.
 inline constexpr int kBurstShift = 5;
 inline constexpr int kNoBurst = 7;  // A block would show only a part of so large a one.
 

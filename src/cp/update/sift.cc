@@ -47,7 +47,11 @@ void for_each_set(const Flags& flags, size_t size, Visit visit) {
 // neither are the many repeats of heavy cells.
 class Part {
  public:
-  Part(int modes, double step, double mean) : time_(modes - 1), step_(step), mean_(mean) {}
+  Part(int modes, SiftTerms terms, double mean)
+      : time_(modes - 1),
+        step_(std::max(terms.step, std::numeric_limits<double>::min())),
+        mean_(mean),
+        per_cell_(static_cast<float>(1 / terms.cell_energy)) {}
 
   void add(const tensor::Stretch& stretch, const Settled* settled, uint64_t seed) {
     ahead_ = step_ * (mix(seed) >> 11) * 0x1p-53;
@@ -96,14 +100,20 @@ class Part {
     return unsettled;
   }
 
-  // A source's cells are adjacent. Only those whose labels are all strong count toward a burst.
+  // A source's cells are adjacent. Only those whose labels are all strong count toward a burst,
+  // and a heavy one counts as many typical cells as have its energy.
   void mark_bursts(const Block& block, const Flags& strong, Flags& unsettled) const {
     const auto& sources = block.index[0];
     Flags reached{};
+    std::array<uint32_t, kBlockCells> weights;
+    for (size_t i = 0; i < block.size; ++i) {
+      const float cells = std::min<float>(kBlockCells, block.value[i] * block.value[i] * per_cell_);
+      weights[i] = strong[i] == all_modes_ ? std::max(static_cast<int32_t>(cells), 1) : 0;
+    }
     uint32_t count = 0;
     for (size_t i = 0; i < block.size; ++i) {
       const uint32_t is_same = -uint32_t{sources[i] == sources[i - (i > 0)]};
-      count = (count & is_same) + (strong[i] == all_modes_);
+      count = (count & is_same) + weights[i];
       const int level = verdicts_[0][i] >> kBurstShift;
       reached[i] = uint8_t{count >> level != 0} & uint8_t{level != kNoBurst};
     }
@@ -158,6 +168,7 @@ class Part {
   uint8_t all_modes_ = (1 << time_) - 1;
   double step_;
   double mean_;
+  float per_cell_;
   double ahead_ = 0;  // To the next cell of the sample.
   std::array<Flags, kMaxModes> verdicts_{};
 };
@@ -188,19 +199,17 @@ tensor::Labels narrow(std::span<Part> parts, int mode, const tensor::Labels& lab
 
 }  // namespace
 
-Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, double step,
-            uint64_t seed) {
+Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, SiftTerms terms) {
   Sifted sifted{std::vector<tensor::Labels>(modes)};
   if (changes.empty()) return sifted;
   const size_t pieces = changes.pieces();
   const std::vector<tensor::Stretch> stretches = tensor::stretches_of(changes.runs());
   std::vector<Part> parts(tensor::divide_up(pieces, kPiecesForPart),
-                          {modes, std::max(step, std::numeric_limits<double>::min()),
-                           std::abs(changes.energy()) / pieces});
+                          {modes, terms, std::abs(changes.energy()) / pieces});
   tensor::parallel_if_large(pieces, parts.size(), [&](size_t p, int /*slot*/) {
     const size_t end = (p + 1) * stretches.size() / parts.size();
     for (size_t s = p * stretches.size() / parts.size(); s < end; ++s)
-      parts[p].add(stretches[s], settled, seed + s);
+      parts[p].add(stretches[s], settled, terms.seed + s);
   });
 
   std::map<Key, double> bins;

@@ -22,9 +22,13 @@ struct Sifted {
   Batch batch;  // This member's part, of all the changes.
 };
 
-// `settled` was fitted to the changes, and if it is null none is settled. The sample has about one
-// cell for each `step` of energy.
-Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, double step,
-            uint64_t seed);
+struct SiftTerms {
+  double step;         // The sample has about one cell for so much energy.
+  double cell_energy;  // The mean in the tensor, which is the unit of a burst.
+  uint64_t seed;
+};
+
+// `settled` was fitted to the changes, and if it is null none is settled.
+Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, SiftTerms terms);
 
 }  // namespace tidecp::cp

@@ -135,8 +135,8 @@ Sifted sift_for(Context context, Model& model, const Cells& changes, size_t batc
       !is_waiting(model) && changes.pieces() < policy.least_pieces * context.settings.effort;
   return sift(context.settings.modes, changes,
               is_erratic(policy, model) || is_few ? nullptr : model.settled.get(),
-              sample_step(policy, model, changes, batches),
-              mix(model.summary.nonzeros) + (context.team.seat() << 32));
+              {sample_step(policy, model, changes, batches), mean_energy(model.summary),
+               mix(model.summary.nonzeros) + (context.team.seat() << 32)});
 }
 
 // Holds the changes of the round that led from `model` to `next`, for the flush.

@@ -130,6 +130,19 @@ TEST_P(WaitingTest, SourcesThatGetManyLateFlowsHaveTheirRows) {
   EXPECT_GE(rows.right, 0.99 * rows.strong);
 }
 
+// That one cell adds a sixth to the source's row.
+TEST_P(WaitingTest, AHeavyCellOfAStrongSourceDoesNotWait) {
+  constexpr uint64_t kSource = 1;
+  Replay replay = grown(GetParam());
+  send_parts(replay, 2);
+  tensor::Entries heavy = service(kHours, 5);
+  heavy.append({key(kSource), key(2), key(0), key(3)}, 90);
+  replay.round(heavy);
+  ASSERT_TRUE(is_waiting(root_model(replay)));
+  const study::RowAccuracy rows = replay.row_accuracy(0);
+  EXPECT_EQ(rows.right, rows.strong);
+}
+
 void spoil_sources(Replay& replay) {
   for (Replay::Member& member : replay.members()) {
     // The column's norm stays, or nearly so.
@@ -547,7 +560,7 @@ TEST(Sift, KeepsWhatIsNotSettledAndASampleThatStandsForTheRest) {
   batch.append({key(1), key(2), key(0), key(77)}, 11);
   const tensor::Cells changes = member.store.apply(batch);
   const auto settled = Settled::fitted(member.model.settled, changes.labels());
-  const Sifted sifted = sift(4, changes, settled.get(), changes.energy() / 400, 1);
+  const Sifted sifted = sift(4, changes, settled.get(), {changes.energy() / 400, 9, 1});
 
   const auto sum = [&](uint32_t unsettled) {
     double total = 0;
@@ -704,11 +717,16 @@ TEST_P(WaitingTest, WhatANewTeamForgotReachesTheRowsAtItsFirstFlushWithAllCells)
   flush_now(replay);
   tensor::Entries batch = service(kHours, 3);
   for (uint64_t i = 0; i < kServers; ++i) {
-    batch.append({key(8), key(i), key(0), key(3)}, 6);
     batch.append({key(20 + i), key(77'777), key(0), key(3)}, 3);
     batch.append({key(40 + i), key(i), key(7777), key(3)}, 3);
   }
   replay.round(batch);
+  // Together these would be a burst, which does not wait.
+  for (uint64_t i = 0; i < kServers; ++i) {
+    tensor::Entries one(4);
+    one.append({key(8), key(i), key(0), key(3)}, 5);
+    replay.round(one);
+  }
   const auto wrong = [&](int mode) {
     const study::RowAccuracy rows = replay.row_accuracy(mode);
     return rows.strong - rows.right;

@@ -22,10 +22,13 @@ void print_quality(const Outcome& o) {
              o.late_campaigns, quantile(o.delays, 1), quantile(o.delays, 0.5), o.costs.waits,
              o.costs.rounds.calls);
   fmt::print("  fits at the checks: {:.5f}\n", fmt::join(o.fits, " "));
-  if (o.right_sources.empty()) return;
-  fmt::print("  rows within 10%: sources {:.3f} / {:.3f} | destinations {:.3f} / {:.3f}\n",
-             quantile(o.right_sources, 0), quantile(o.right_sources, 0.5),
-             quantile(o.right_destinations, 0), quantile(o.right_destinations, 0.5));
+  if (o.sources.right.empty()) return;
+  for (const auto& [name, shares] : {std::pair("within 10%", &RowShares::right),
+                                     {"within that or 2% of their traffic", &RowShares::near}}) {
+    fmt::print("  rows {}: sources {:.4f} / {:.4f} | destinations {:.4f} / {:.4f}\n", name,
+               quantile(o.sources.*shares, 0), quantile(o.sources.*shares, 0.5),
+               quantile(o.destinations.*shares, 0), quantile(o.destinations.*shares, 0.5));
+  }
 }
 
 void print_costs(const Costs& costs) {
@@ -104,7 +107,7 @@ int run(int argc, char** argv) {
   app.add_flag("--measure-all", setup.measure_all, "Check the reported fit of every version");
   app.add_flag("--measure-rows", setup.measure_rows, "Compare hosts' rows with least squares");
   app.add_option("--random-starts", effort.random_starts);
-  app.add_option("--most-sweeps", effort.most_sweeps);
+  app.add_option("--most-sweeps", effort.most_sweeps, "With 0 there is no refit");
   app.add_option("--contests", effort.contests, "With 0 there is no seeded refit");
   app.add_option("--url", url, "An empty cluster, to be studied in place of the replay");
   app.add_option("--rate", load.entries_a_second, "To the cluster")->check(CLI::PositiveNumber);

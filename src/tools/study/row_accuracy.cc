@@ -6,12 +6,14 @@
 #include "cp/solve/layout.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/row_solver.h"
+#include "tensor/cells/stretch.h"
 
 namespace tidecp::study {
 namespace {
 
 constexpr double kStrong = 0.01;
 constexpr double kTolerance = 0.1;
+constexpr double kTrafficTolerance = 0.02;
 
 std::vector<double> energies(const tensor::Matrix& rows, const cp::Small& normal) {
   tensor::Matrix weighted;
@@ -21,6 +23,27 @@ std::vector<double> energies(const tensor::Matrix& rows, const cp::Small& normal
     const std::span<const float> row = rows.row(i);
     found[i] = std::inner_product(row.begin(), row.end(), weighted.row(i).begin(), 0.0);
   }
+  return found;
+}
+
+// For each of the layout's own labels, the energy of its cells. It errs low for those in pieces.
+std::vector<double> traffic(const cp::Layout& layout, int mode) {
+  const tensor::Cells& cells = layout.cells();
+  tensor::Matrix own(cells.labels(mode).size(), 1);
+  tensor::Block block{};
+  for (const tensor::Stretch& stretch : tensor::stretches_of(cells)) {
+    stretch.for_each_block([&](const tensor::Run& run, size_t number) {
+      run.decode(number, block);
+      for (size_t i = 0; i < block.size; ++i)
+        own(block.index[mode][i], 0) += block.value[i] * block.value[i];
+    });
+  }
+  std::vector<cp::Layout::Addend> addends;
+  addends.push_back(layout.addend(mode, {std::move(own)}));
+  const cp::Sums sums = std::move(layout.sum(std::move(addends))[0]);
+  std::vector<double> found(layout.keys(mode).size());
+  for (size_t i = 0; i < found.size(); ++i)
+    found[i] = sums.rows(sums.labels ? (*sums.labels)[i] : i, 0);
   return found;
 }
 
@@ -39,14 +62,18 @@ RowAccuracy measure_rows(cp::Context context, const cp::Model& model, const tens
   cp::subtract(rows.own[mode], best, rows.own[mode]);
   const std::vector<double> wanted = energies(best, normal);
   const std::vector<double> errors = energies(rows.own[mode], normal);
+  const std::vector<double> cells = traffic(layout, mode);
 
-  std::array<double, 2> counts{};
+  std::array<double, 3> counts{};
   for (size_t i = 0; i < wanted.size(); ++i) {
-    counts[0] += wanted[i] >= kStrong;
-    counts[1] += wanted[i] >= kStrong && errors[i] <= kTolerance * kTolerance * wanted[i];
+    if (wanted[i] < kStrong) continue;
+    const bool is_right = errors[i] <= kTolerance * kTolerance * wanted[i];
+    ++counts[0];
+    counts[1] += is_right;
+    counts[2] += is_right || errors[i] <= kTrafficTolerance * kTrafficTolerance * cells[i];
   }
   context.team.sum(counts);
-  return {counts[0], counts[1]};
+  return {counts[0], counts[1], counts[2]};
 }
 
 }  // namespace tidecp::study

@@ -43,13 +43,13 @@ void note_detections(const Replay& replay, uint64_t batch, std::vector<Input::Pl
 void check_rows(Replay& replay, uint64_t batch, Outcome& outcome) {
   const RowAccuracy sources = replay.row_accuracy(flows::kSrc);
   const RowAccuracy destinations = replay.row_accuracy(flows::kDst);
-  spdlog::debug("batch {}: rows of {} of {} sources and {} of {} destinations are right", batch,
-                sources.right, sources.strong, destinations.right, destinations.strong);
-  const auto share = [](RowAccuracy rows) {
-    return rows.strong > 0 ? rows.right / rows.strong : 1;
-  };
-  outcome.right_sources.push_back(share(sources));
-  outcome.right_destinations.push_back(share(destinations));
+  for (const auto& [name, rows, shares] : {std::tuple("sources", sources, &outcome.sources),
+                                           {"destinations", destinations, &outcome.destinations}}) {
+    spdlog::debug("batch {}: of {} {}, {} have their rows and {} are near", batch, rows.strong,
+                  name, rows.right, rows.near);
+    shares->right.push_back(rows.strong > 0 ? rows.right / rows.strong : 1);
+    shares->near.push_back(rows.strong > 0 ? rows.near / rows.strong : 1);
+  }
 }
 
 void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
@@ -136,7 +136,7 @@ Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::Ver
       outcome.fit_errors.push_back(std::abs(error));
     }
     if (checked.contains(batch) && setup.measure_rows) check_rows(replay, batch, outcome);
-    if (checked.contains(batch)) check_version(replay, effort, outcome);
+    if (checked.contains(batch) && effort.most_sweeps > 0) check_version(replay, effort, outcome);
   }
   outcome.costs = replay.costs();
   return outcome;

@@ -28,6 +28,12 @@ struct Input {
   static Input from_csv(const std::string& path, tensor::Values values, size_t batch_entries);
 };
 
+// At each check, the counts of RowAccuracy as shares of the strong hosts.
+struct RowShares {
+  std::vector<double> right;
+  std::vector<double> near;
+};
+
 // One item for each version that was checked, unless noted.
 struct Outcome {
   std::vector<double> fits;
@@ -37,9 +43,8 @@ struct Outcome {
   std::vector<double> inflations;
   std::vector<double> delays;  // For each late campaign that got a component, in batches.
   size_t late_campaigns = 0;
-  // The shares of the strong hosts whose rows are within 10%.
-  std::vector<double> right_sources;
-  std::vector<double> right_destinations;
+  RowShares sources;
+  RowShares destinations;
   Costs costs;
 };
 
