@@ -69,3 +69,24 @@ the pin looked beyond repair, so nothing repaired it and nothing waited. Standby
 
 While 0.5.0 still computes, its own rule decides, and it leaves such a pin alone. The check then waited 120 s in vain for the emptied node to be up. So the last standby of the newer release makes the repairs that
 the old workers would not: the node was up after 12 s, and the pin outlasted the next lost disk. Only a real 0.5.0 shows this, since `tidecp_previous` has the new rule, so the suite has no test of it.
+
+## 0.8.0: nothing works below level 7
+
+Up to 0.7.0 a node that opened old folders worked at their level until every member had started again. One member that never came back held the cluster there for good.
+So the code could compute, survey, save and answer at levels 5 and 6, wrote format 5, and needed two more builds to test that. It had about 50 branches on those levels outside the ledger.
+
+| Option | Outcome |
+|---|---|
+| Rewrite each folder's log as a new snapshot when it is opened | Rejected on paper. The nodes' logs end at different places, and only an election says which records count. |
+| Record a made-up boot for each absent member | Rejected on paper. 0.7.0 could read it, but the member would take its folder for a restored copy when it came back. |
+| **One record, `Convert`, before any other** | Built. It raises every member to level 8. Until it is applied, the ledger takes only it and a resume. |
+
+What had to stay is the replay: the books' `apply` keeps its 17 branches on old levels, and the findings of format 5, since an old log must add up to what it did then.
+A snapshot that is taken before the conversion has sections, which already held the old findings. So nothing writes format 5.
+
+One old cluster can still speak with 0.8.0: nodes of 0.7.0 that are held at level 6 by a member of 0.6.0. The record would end them all, since they cannot read it.
+We first meant to tell them by a call that they lack, but an unknown call gets no answer, just as from a node that is down. The inquiry that precedes a resume already has each node's protocol.
+So if any member last ran 0.7.0, the new node asks, and ends with the step to take if an older one answers. `test_a_cluster_that_still_runs_at_protocol_6_is_refused_until_all_its_nodes_stop` does that to the real 0.7.0.
+
+Before the two builds went, they wrote folders for a last check: 600 findings and a pin at levels 5 and 6, opened with three nodes and with two, and large unsealed hours at level 5. All opened whole.
+The change deleted far less than the thousands of lines that we expected, since most of the old code reads old bytes, and that stays.

@@ -48,8 +48,6 @@ BeginRestore::Reply Restorer::answer(const BeginRestore& request) {
 }
 
 bool Restorer::answer(const Inherit& request) {
-  site_.ledger.confirm();
-  insist_on_lineage(state_);
   site_.ledger.propose(request.record);
   return true;
 }
@@ -133,9 +131,7 @@ std::shared_ptr<File> Restorer::open(ObjectId object) const {
 }
 
 void Restorer::insist_on_fit(const ledger::State& backup) const {
-  const uint32_t level = state_.roster.protocol();
-  if (backup.roster.protocol() > level ||
-      (level < kLevel7 && !state_.findings.known_good()->empty())) {
+  if (backup.roster.protocol() > state_.roster.protocol()) {
     throw Error(Code::kConflict, "this restore needs every node to be upgraded first");
   }
   if (ledger::State lists{.findings = backup.findings}; !add_known_good(state_, lists)) {

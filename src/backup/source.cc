@@ -93,14 +93,9 @@ BeginBackup::Reply answer(const engine::Site& site, const BeginBackup& /*request
   throw Error(*failure);
 }
 
-void insist_on_lineage(const ledger::State& state) {
-  if (state.roster.protocol() < kLevel7) throw Error(Code::kNotFound, "not every node is upgraded");
-}
-
 Identify::Reply answer(const engine::Site& site, const Identify& request) {
   site.ledger.confirm();
   const ledger::State& state = site.ledger.state();
-  insist_on_lineage(state);
   Identify::Reply reply{.lineage = state.lineage.whole(state, site.ledger.consensus().lineage()),
                         .least = state.versions.least,
                         .has_passed = state.lineage.has_passed(state, request.earlier)};

@@ -18,9 +18,6 @@ bool answer(const engine::Site& site, const End& request);
 // been applied holds nothing, and stays so that its command can be run again.
 [[noreturn]] void end_silent_transfers(const engine::Site& site);
 
-// Throws kNotFound, as release 0.6.0 does, unless the ledger keeps a lineage.
-void insist_on_lineage(const ledger::State& state);
-
 // The error for a transfer that the ledger does not have.
 Error transfer_is_over();
 

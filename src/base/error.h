@@ -20,7 +20,7 @@ enum class Code : uint8_t {
   kCorrupt,      // Bytes that fail their checksum or do not decode.
   kFull,         // No room on the disk.
   kIo,           // Any other failure of the disk.
-  kTooLarge,     // It can only succeed in smaller parts. Peers know it from protocol 6.
+  kTooLarge,     // It can only succeed in smaller parts.
 };
 
 // An error that programs must tell from others of its Code. The name is the `code` of an HTTP

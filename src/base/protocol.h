@@ -16,7 +16,8 @@ struct Protocol {
   }
 };
 
-// What a release added is sent or written only once the whole cluster has reached its level.
+// What a release added is sent or written only once the whole cluster has reached its level. No
+// node works below level 7, but the records of an old log keep the effect that they had there.
 inline constexpr uint32_t kLevel6 = 6;  // Release 0.6.0.
 inline constexpr uint32_t kLevel7 = 7;  // Release 0.7.0.
 inline constexpr uint32_t kLevel8 = 8;  // Release 0.8.0.

@@ -64,6 +64,8 @@ std::optional<Founders> Consensus::founders() const { return mandates_->founders
 
 std::optional<int64_t> Consensus::middle_wall_seconds() { return mandates_->middle_wall_seconds(); }
 
+uint32_t Consensus::oldest_protocol() { return mandates_->oldest_protocol(); }
+
 std::string Consensus::obstacle() const {
   const Raft& raft = driver_->raft();
   if (raft.leader() || !driver_->started()) return {};

@@ -41,6 +41,9 @@ class Consensus {
   // The latest time that the clocks of half of the voters have reached, if so many answer soon.
   std::optional<int64_t> middle_wall_seconds();
 
+  // That of the oldest release among the voters that answer soon.
+  uint32_t oldest_protocol();
+
   // Empty, unless this node knows that there can be no leader until something changes. Then it says
   // what, for an operator.
   std::string obstacle() const;

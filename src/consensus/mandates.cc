@@ -108,6 +108,14 @@ Mandates::Accounts Mandates::survey(std::vector<int64_t>& clock_leads) {
   return accounts;
 }
 
+uint32_t Mandates::oldest_protocol() {
+  std::vector<int64_t> clock_leads;
+  uint32_t oldest = kProtocol.newest;
+  for (const auto& [id, account] : survey(clock_leads))
+    oldest = std::min(oldest, account.background.protocol);
+  return oldest;
+}
+
 // A node that missed an earlier resume may have the best log by its terms, but that history was
 // given up. It counts as absent.
 void Mandates::drop_superseded(Accounts& accounts) {

@@ -18,6 +18,7 @@ class Mandates {
   std::optional<Shortfall> resume(bool only_copies);
   std::optional<Founders> founders() const { return founders_; }
   std::optional<int64_t> middle_wall_seconds();
+  uint32_t oldest_protocol();
 
  private:
   struct Inquiry;

@@ -111,7 +111,7 @@ struct ReadRequest {
   uint64_t ticket = 0;
 };
 
-// The same, but its answer can wait for the next heartbeat. It is sent from level 6 on.
+// The same, but its answer can wait for the next heartbeat.
 struct PatientRead {
   static constexpr net::MessageKind kKind = 26;
   static constexpr Lane kLane = Lane::kControl;

@@ -16,9 +16,9 @@ namespace {
 
 constexpr Duration kLeaderlessDetours = 5s;
 
-// Against how many failures rows are coded. Release 0.5.0 knows only their two whole copies.
+// Against how many failures rows are coded.
 size_t failures_coded_for(const ledger::Roster& roster) {
-  return roster.protocol() >= kLevel6 ? largest_minority(roster.members.size()) : 0;
+  return largest_minority(roster.members.size());
 }
 
 // A version may be from before a removal, when there were enough nodes to code its rows.
@@ -27,8 +27,7 @@ bool has_coded_rows(const ledger::State& state) {
     return largest_minority(it.second.published->workers->size()) > 1;
   };
   return failures_coded_for(state.roster) > 1 ||
-         (state.roster.protocol() >= kLevel6 &&
-          std::ranges::any_of(state.versions.retained, was_coded));
+         std::ranges::any_of(state.versions.retained, was_coded);
 }
 
 // Collective, since the members may have applied different changes of the roster.
@@ -64,7 +63,7 @@ void Worker::start() {
            !state.work.spared_away.contains(self);
   };
   site_.holder.needs_rebuilder = [&state = site_.ledger.state(), &holder = site_.holder] {
-    return state.roster.protocol() >= kLevel7 && has_coded_rows(state) && !holder.may_rebuild();
+    return has_coded_rows(state) && !holder.may_rebuild();
   };
   site_.files.start([this] {
     const auto share = published_share();

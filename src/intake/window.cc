@@ -92,8 +92,7 @@ bool Window::is_about_to_store_more() const {
 
 // The leader lengthens retention as soon as it has heard from this node.
 bool Window::is_about_to_grow() const {
-  const bool has_history = state_.roster.protocol() >= kLevel6;
-  const uint64_t seconds = std::max(retain_seconds_, has_history ? history_seconds_ : 0);
+  const uint64_t seconds = std::max(retain_seconds_, history_seconds_);
   return ledger::keeps_more(state_.founding.settings->bins_in(seconds),
                             state_.retention.stored_bins());
 }

@@ -122,7 +122,6 @@ void AccessService::log(Series series, const access::Request& request) {
 AccessService::AuditPage AccessService::audit(const access::Selection& selection) {
   return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
-    readiness_.insist_on_upgrade("named tokens and the audit log");
     const auto ids = std::views::keys(ledger_.state().roster.members);
     const std::vector<NodeId> members(ids.begin(), ids.end());
     std::set<NodeId> absent(members.begin(), members.end());

@@ -37,11 +37,7 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
                                          std::optional<ledger::CursorMove> move, Packed packed) {
   const auto [times_matter, schema] = locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
-    if (move) {
-      readiness_.insist_on_upgrade("cursors");
-      move->taken_after = ledger_.state().latest_version();
-    }
-    if (ledger_.state().roster.protocol() < kLevel7) form = Form::kUnknown;
+    if (move) move->taken_after = ledger_.state().latest_version();
     return std::pair(window_.matters(), ledger_.state().founding.settings->schema);
   });
   if (schema.is_flows() && flows::has_unsure(entries.keys[flows::kPort])) {
@@ -105,7 +101,6 @@ ledger::CursorPage BatchService::cursors(const ledger::CursorQuery& query) {
   return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     ledger_.confirm();
-    readiness_.insist_on_upgrade("cursors");
     ledger::CursorPage page = ledger_.state().cursors.list(query);
     page.epoch = ledger_.consensus().lineage().back() + ledger_.state().backups.restored_from;
     if (const ledger::Published* const latest = ledger_.state().latest()) {

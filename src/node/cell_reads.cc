@@ -173,7 +173,7 @@ CellReads::Found CellReads::find(const std::vector<std::vector<Key>>& among, siz
     AskCells twins = ask;
     if (had_twins) hold(twins, deadline);
     ask.version = twins.version;
-    if (is_retry && state.roster.protocol() >= kLevel6) hold(ask, deadline);
+    if (is_retry) hold(ask, deadline);
     const std::optional<Version> version = read(ask, deadline, replies);
     if (!version) continue;
     CellMerger merger(limit, after.has_value(), state.founding.settings->schema.is_flows());

@@ -10,7 +10,7 @@ struct AskCells {
 
   struct Reply {
     std::vector<tensor::CellStore::Found> cells;
-    wire::Added<Version> version;  // That of the cells. Release 0.5.0 does not say.
+    wire::Added<Version> version;  // That of the cells.
   };
 
   std::vector<std::vector<Key>> among;
@@ -26,7 +26,7 @@ struct AskCells {
 };
 
 // Makes an owner keep its cells of each version from its latest on, until a request names the
-// hold or a few seconds pass. The reply is that latest version. It needs protocol 6.
+// hold or a few seconds pass. The reply is that latest version.
 struct HoldCells {
   static constexpr net::MessageKind kKind = 75;
   static constexpr Lane kLane = Lane::kControl;

@@ -163,7 +163,6 @@ serve::VerificationProgress ClusterService::verification_progress() {
   return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     const ledger::State& state = ledger_.state();
-    readiness_.insist_on_upgrade("reports of progress");
     if (state.work.workers->empty()) return serve::VerificationProgress();
     return rpc_.call(state.work.workers->front(), AskProgress(), Readiness::kPatience);
   });

@@ -200,7 +200,7 @@ void Keeper::write(Version version) {
   if (discarded_.contains(version)) insist_on_shares(location);
   ledger::Keep record{version};
   const ledger::FindingExcerpt findings = state_.findings.lists(version)
-                                              ? state_.findings.excerpt(state_, version)
+                                              ? state_.findings.excerpt(version)
                                               : reader_.read_findings(version);
   PinnedShares shares;
   size_t bytes = 0;

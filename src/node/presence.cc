@@ -50,12 +50,9 @@ bool Presence::has_arrived() const {
   return site_.ledger.consensus().caught_up() && self != nullptr && self->boot == boot_;
 }
 
-// Release 0.5.0 knows no zones, and records no rooms.
 bool Presence::has_located() const {
-  const ledger::Roster& roster = site_.ledger.state().roster;
-  const ledger::Member& self = *roster.find(options_.self);
-  return roster.protocol() < kLevel6 ||
-         (self.zone == options_.zone && self.room_bytes == memory_.room_bytes());
+  const ledger::Member& self = *site_.ledger.state().roster.find(options_.self);
+  return self.zone == options_.zone && self.room_bytes == memory_.room_bytes();
 }
 
 bool Presence::is_sidelined() const {
@@ -134,13 +131,14 @@ void Presence::register_once() {
         state.roster.protocol(), options_.protocol));
   }
 
+  if (state.awaits_conversion()) ledger.convert();
+
   const ledger::Member* self = state.roster.find(options_.self);
   if (self == nullptr) return;
   if (!has_arrived()) {
     mark_boot(env_, boot_, self->boot);
     ledger.propose(ledger::Boot{options_.self, boot_, options_.url, options_.protocol});
   }
-  if (has_arrived() && state.roster.can_be_raised(state)) ledger.propose(ledger::Raise{});
   if (has_arrived() && !has_located()) {
     ledger.propose(ledger::Locate{options_.self, boot_, options_.zone, memory_.room_bytes()});
   }

@@ -40,18 +40,11 @@ QueryService::QueryService(Reads& reads, MemoryWatch& memory, const Options& opt
   rpc_.serve<ReadPage>([this](NodeId, const ReadPage& request) LOCKED { return read(request); });
 }
 
-void QueryService::insist_on_level() const {
-  if (state_.roster.protocol() < kLevel6) {
-    throw Error(Code::kUnavailable, "queries begin once every node has been upgraded");
-  }
-}
-
 // Call it without the lock.
 QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>& least,
                                        const Plan& plan, query::Order order, query::Effort& effort,
                                        std::optional<uint64_t> first_rows) {
   return locked(env_, [&]() LOCKED {
-    insist_on_level();
     for (const Time end = env_.now() + effort.policy().patience;; env_.sleep(kPause)) {
       effort.insist_on_client();
       try {
@@ -157,7 +150,6 @@ serve::Answer QueryService::read(const ReadPage& request) {
 
 serve::Answer QueryService::resume(const serve::Ticket& ticket, size_t limit) {
   return locked(env_, [&]() LOCKED {
-    insist_on_level();
     if (ticket.node == rpc_.self()) return read({ticket, limit});
     const Time asked_at = env_.now();
     const auto is_gone = [&]() LOCKED {

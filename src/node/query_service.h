@@ -5,7 +5,7 @@
 
 namespace tidecp::node {
 
-// Asks the node that keeps a result for a page of it. It needs protocol 6.
+// Asks the node that keeps a result for a page of it.
 struct ReadPage {
   static constexpr net::MessageKind kKind = 113;
   static constexpr Lane kLane = Lane::kRead;
@@ -46,7 +46,6 @@ class QueryService final : public serve::QueryService {
                            query::Order order, query::Effort& effort,
                            std::optional<uint64_t> first_rows = {});
   serve::Answer page_of(const Kept& kept, uint64_t id, uint64_t first, size_t limit) const LOCKED;
-  void insist_on_level() const LOCKED;
   serve::Answer read(const ReadPage& request) LOCKED;
 
   Reads& reads_ GUARDED;

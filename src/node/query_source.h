@@ -7,8 +7,6 @@
 
 namespace tidecp::node {
 
-// The messages of this file need protocol 6.
-
 // Sums an owner's cells, and some of the history. It keeps the rows that the reply lacks, for
 // ReadRows.
 struct RunQuery {

@@ -17,8 +17,8 @@ class Readiness {
   void await_quorum();   // The cluster also has a leader.
   void await_intake();   // The node also takes batches.
 
-  // Throws kUnavailable until the cluster has reached level 6. `feature` is a plural noun.
-  void insist_on_upgrade(std::string_view feature, uint32_t level = kLevel6) const;
+  // Throws kUnavailable until the cluster has reached that level. `feature` is a plural noun.
+  void insist_on_upgrade(std::string_view feature, uint32_t level) const;
 
   void refuse_if_restoring() const;  // Throws kBusy while a backup is being uploaded.
 

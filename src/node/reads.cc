@@ -24,8 +24,7 @@ serve::VersionInfo info_of(const ledger::Published& published, const ledger::Sta
                           .fit_is_exact = figures.fit_is_exact,
                           .window_start = figures.window_start,
                           .history_start = published.stored_start(),
-                          .complete_from = state.retention.complete_from(published),
-                          .is_of_level6 = published.is_of_level6};
+                          .complete_from = state.retention.complete_from(published)};
   for (size_t i = 0; i < figures.columns.size(); ++i) {
     info.components.push_back(
         {figures.columns[i].id, figures.columns[i].weight, published.born[i]});

@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kReadsAtOnce = 8;
 
-// How many bytes a node's disk would still take. It is sent from level 7 on.
+// How many bytes a node's disk would still take.
 struct AskRoom {
   static constexpr net::MessageKind kKind = 98;
   static constexpr Lane kLane = Lane::kControl;
@@ -131,9 +131,6 @@ std::vector<Source> Store::Parts::offer(const Files& files) {
 
 // The nodes that have failed before are left out.
 Receipt Store::Parts::plan(uint64_t bytes, const Failures& failures) const {
-  if (site.state().roster.protocol() < kLevel6) {
-    throw Error(Code::kUnavailable, "this needs every node to be upgraded first");
-  }
   fragments::Targets targets = site.targets();
   for (fragments::Target& target : targets.nodes)
     target.up &= !failures.nodes.contains(target.node);
@@ -242,7 +239,6 @@ std::vector<Extent> Store::write_together(Team& team, const Files& mine, const I
 Receipt Store::plan(uint64_t bytes) const {
   const Site& site = parts_->site;
   Receipt planned = parts_->plan(bytes, {});
-  if (site.state().roster.protocol() < kLevel7) return planned;
   std::vector<std::pair<NodeId, AskRoom>> requests;
   for (const NodeId node : planned.holders.list()) requests.emplace_back(node, AskRoom{});
   Failures failures;
@@ -273,8 +269,7 @@ bool Store::put(const Receipt& planned, uint64_t offset, Bytes piece) {
   Job job{planned};
   job.leave_out(parts_->coder.send(planned, span, std::move(piece)));
   if (!job.is_hopeless(parts_->site.state().roster.configurations())) return true;
-  const bool others_suffice = parts_->site.state().roster.protocol() >= kLevel7 &&
-                              is_majority(job.receipt.holders, parts_->site.targets());
+  const bool others_suffice = is_majority(job.receipt.holders, parts_->site.targets());
   if (job.failures.full.size() == 0 || others_suffice) return false;
   throw Error(Code::kFull, "the disk of node {} is full", job.failures.full.list().front());
 }

@@ -29,7 +29,7 @@ class Store {
   void start();
 
   // Stores the files end to end as one object, in bounded memory, and returns where each lies. The
-  // object is then in the ledger. Throws kUnavailable without a majority or below protocol level 6,
+  // object is then in the ledger. Throws kUnavailable without a majority,
   // kFull if full disks are why, or what a file throws.
   std::vector<Extent> write(const Files& files, const Insist& insist = {});
 

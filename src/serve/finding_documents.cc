@@ -133,8 +133,7 @@ json::object FindingWriter::listed(const ShownFinding& shown) const {
   if (shown.is_shared) item["shared"] = true;
   if (finding.looks_like != findings::Likeness::kNone)
     item["looks_like"] = name_of(finding.looks_like);
-  if (version == nullptr || version->is_of_level6)
-    item["seen_before"] = finding.seen_before ? json::value(*finding.seen_before) : json::value();
+  item["seen_before"] = finding.seen_before ? json::value(*finding.seen_before) : json::value();
   if (!finding.detail.is_missing()) {
     item["cut"] = cut_lists(shown, top);
     item["filters_exact"] = filters_are_exact(finding);

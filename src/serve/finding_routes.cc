@@ -67,9 +67,8 @@ void get_findings(const Services& services, Call& call) {
     if (filter.has_kind(finding)) passed.push_back(*it);
   });
   const uint64_t total = passed.size();
-  const FindingWriter writer{
-      view->notation(),   top,           &info, info.is_of_level6 ? &*triage : nullptr,
-      names_of(services), filter.scope()};
+  const FindingWriter writer{view->notation(),   top,           &info, &*triage,
+                             names_of(services), filter.scope()};
   Page page(limit);
   for (const auto& [score, finding] : page_of(passed, offset, limit)) {
     if (!page.is_full()) page.add(writer.listed(filter.shown(*finding)));
@@ -84,7 +83,6 @@ void get_findings(const Services& services, Call& call) {
                      {"kinds", kinds_json(by_kind)},
                      {"next", next < total ? json::value(next) : json::value()},
                      {"findings", page.take()}};
-  if (!info.is_of_level6) reply["kinds"].as_object().erase("distributed_scan");
   if (extent.unlisted.total() > 0 && filter.scope() == nullptr)
     reply["unlisted"] = kinds_json(extent.unlisted);
   if (extent.unlisted.total() > 0 ||

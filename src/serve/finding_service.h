@@ -14,7 +14,7 @@ class FindingService {
 
   virtual ~FindingService() = default;
 
-  // As this node has them now. Throws kUnavailable below protocol level 6.
+  // As this node has them now.
   virtual Events events() = 0;
 
   // As this node has it now, which may be later than any version.
@@ -29,8 +29,7 @@ class FindingService {
   // Returns the triage once it has the decision, or has turned out to have no room for it.
   virtual Shared<findings::Triage> judge(const ledger::Judge& judge) = 0;
 
-  // Makes the change, if there is any and the list has room, and returns the list. Throws
-  // kUnavailable below protocol level 6 for an entry that has a site or is not bare.
+  // Makes the change, if there is any and the list has room, and returns the list.
   virtual Shared<findings::KnownGoodList> known_good(const findings::KnownGoodChange& change) = 0;
 };
 

@@ -85,10 +85,8 @@ void reply_with_version(const Services& services, Call& call, const View& view, 
                         {"fit_is_exact", info.fit_is_exact},
                         {"window_start", nullptr}};
   if (info.window_start) document["window_start"] = info.window_start->low;
-  if (info.is_of_level6) {
-    document["history_start"] = info.history_start ? info.history_start->low : json::value();
-    document["complete_from"] = info.complete_from ? info.complete_from->low : json::value();
-  }
+  document["history_start"] = info.history_start ? info.history_start->low : json::value();
+  document["complete_from"] = info.complete_from ? info.complete_from->low : json::value();
   document["staleness"] = staleness_json(call.stamp(view));
   std::string text = to_text(document);
   if (covers) {

@@ -42,7 +42,6 @@ struct VersionInfo {
   std::optional<Key> window_start;   // With retention, the oldest time label that is modelled,
   std::optional<Key> history_start;  // and the oldest that is stored.
   std::optional<Key> complete_from;  // Retention has never left out a row from this time on.
-  bool is_of_level6 = true;          // Otherwise its documents have only what those of 0.5.0 have.
 };
 
 struct Staleness {

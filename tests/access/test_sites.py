@@ -11,13 +11,11 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from promises.nemesis import Cluster, eventually, kill, start
+from promises.nemesis import Cluster, kill, start
 from promises.workload import FIRST_HOUR, HEADER
 from support.api import ask, latest, put
-from support.machines import machines_in
 from support.trial import TAKE_OVER, TIDECP, StartCluster, tidecp
-from support.upgrade import LEVEL5, LEVEL6, found, upgrade
-from tidecp import Client, Error
+from tidecp import Client
 
 PRIVATE = [
     "10.0.0.1",
@@ -123,23 +121,6 @@ def test_sites_that_come_at_once_keep_their_labels_through_failures(start_cluste
     cluster.await_repair()
     for url in cluster.urls:
         assert sorted(Client(url).read().labels["src"]) == expected
-
-
-def test_sites_wait_for_the_end_of_an_upgrade(tmp_path: Path) -> None:
-    with machines_in(tmp_path) as machines:
-        first, _, last = nodes = found(machines, [LEVEL6, LEVEL6, LEVEL5])
-        url, body = f"{first.url}/v1/batches/p/0?site=north", f"{HEADER}\n{calls(['10.0.0.1'])}"
-        refused = machines.transport.request("PUT", url, body)
-        assert refused.status == 503
-        assert "upgraded" in refused.json()["error"]
-        columns = {"src": ["10.0.0.1"], "dst": PUBLIC[:1], "port": [443], "ts": [FIRST_HOUR]}
-        with pytest.raises(Error, match="sites need"):
-            Client(last.url, patience=1).send("p", 0, columns, site="north")
-        upgrade(machines, nodes, last, LEVEL6)
-        eventually("an acknowledgement", lambda: machines.transport.request("PUT", url, body).status == 200)
-        client = Client(last.url)
-        model = client.read(min_version=client.send("p", 0, columns, site="north").version)
-        assert list(model.labels["src"]) == ["10.0.0.1@north"]
 
 
 def test_an_empty_site_is_not_taken_for_none(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -19,7 +19,7 @@ from support.trial import TIDECP, run, tidecp
 from tidecp import Client, Error
 
 ROW = {"src": ["192.0.2.1"], "dst": ["192.0.2.2"], "port": [80], "ts": [FIRST_HOUR]}
-PREVIOUS, LEVEL6 = TIDECP.with_name("tidecp_previous"), TIDECP.with_name("tidecp_level6")
+PREVIOUS = TIDECP.with_name("tidecp_previous")
 
 
 @pytest.fixture
@@ -203,12 +203,9 @@ def test_a_client_of_two_unrelated_clusters_stops(machines: Machines, tmp_path: 
 
 
 @pytest.mark.previous
-@pytest.mark.parametrize("program", [PREVIOUS, LEVEL6], ids=["previous", "level6"])
-def test_a_copy_from_before_the_upgrade_stays_live_and_gets_nothing_of_its_originals(
-    machines: Machines, program: Path
-) -> None:
-    live, backup = backed_up(machines, program)
-    copy = copy_of(machines, live, program)
+def test_a_copy_from_before_the_upgrade_stays_live_and_gets_nothing_of_its_originals(machines: Machines) -> None:
+    live, backup = backed_up(machines, PREVIOUS)
+    copy = copy_of(machines, live, PREVIOUS)
     machines.publish(copy, "copied")
     assert "may still be running" in refusal("backup", "--url", copy.url, backup)
     for node in live, copy:

@@ -23,7 +23,7 @@ from support.machines import Machines, address, flag, reboot
 from support.receivers import Plant, plant
 from support.sensor import HEADER
 from support.trial import TIDECP, run, tidecp
-from support.upgrade import LEVEL6, PREVIOUS, found, machines
+from support.upgrade import PREVIOUS, found, machines
 from tidecp import Client, Error
 
 __all__ = ["machines", "plant"]
@@ -414,16 +414,16 @@ def test_a_cluster_that_is_being_restored_serves_nobody(machines: Machines, plan
 
 
 @pytest.mark.previous
-def test_an_idle_follower_knows_its_cluster_after_changes_that_were_not_counted(
+def test_an_idle_follower_knows_its_cluster_after_changes_of_members_and_an_upgrade(
     machines: Machines, plant: Plant
 ) -> None:
-    first, second = nodes = found(machines, [LEVEL6, LEVEL6])
+    first, second = nodes = found(machines, [PREVIOUS, PREVIOUS])
     (senders := Senders(machines, plant, urls(nodes))).send(first)
     senders.follower.process.send_signal(signal.SIGSTOP)
     try:
         for _ in range(2):
             nodes.append(machines.joiner(nodes))
-            nodes[-1].argv[0] = str(LEVEL6)
+            nodes[-1].argv[0] = str(PREVIOUS)
             nodes[-1].start()
             machines.await_up(nodes)
         retire(machines, nodes, second)

@@ -13,7 +13,7 @@ from promises.transport import Reply
 from promises.workload import FIRST_HOUR, HEADER
 from support.machines import Machines, machines_in
 from support.trial import TIDECP, let_expire
-from support.upgrade import LEVEL5, LEVEL6, found, upgrade
+from support.upgrade import found
 
 OLD_LOG = "edge-0123456789abcdef"
 
@@ -145,12 +145,9 @@ def test_a_log_is_forgotten_with_its_rows_and_may_then_be_sent_again(machines: M
     assert (version["nonzeros"], version["covers"]["old"], seq > 0) == (21, [[seq, seq]], True)
 
 
-def test_cursors_wait_for_the_upgrade_and_then_shut_out_the_old_ingest(machines: Machines) -> None:
-    first, _, last = nodes = found(machines, [LEVEL6, LEVEL6, LEVEL5])
+def test_a_cursor_shuts_out_the_old_ingest(machines: Machines) -> None:
+    first, _, last = found(machines, [TIDECP] * 3)
     assert put(machines, first, f"{OLD_LOG}/0", rows(0)).status == 200
-    assert machines.transport.get(f"{first.url}/v1/cursors").status == 503
-    assert machines.transport.request("PUT", f"{first.url}/v1/batches/edge:/0?cursor=1", HEADER).status == 503
-    upgrade(machines, nodes, last, LEVEL6)
     assert put(machines, first, "edge:/0", HEADER, cursor="1").status == 200
     assert put(machines, last, f"{OLD_LOG}/0", rows(0)).status == 200
     refusal = put(machines, last, f"{OLD_LOG}/1", rows(1))

@@ -6,13 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from promises.nemesis import Cluster, eventually
+from promises.nemesis import Cluster
 from promises.record import Json
 from support.growing_logs import HOST, LOGS, START, UNENDED, lasting, sampled
-from support.machines import machines_in
 from support.sensor import HEADER, Site
 from support.trial import TIDECP, StartCluster, run
-from support.upgrade import LEVEL5, LEVEL6, found, upgrade
 
 # released/send_logs.py and growing_logs.py say how they were made.
 SENT_BY_0_4_0 = json.loads((Path(__file__).parents[1] / "released" / "sent_logs.json").read_text())
@@ -149,31 +147,6 @@ def test_0_5_0_is_refused_once_its_sensor_has_cursors(site: Site) -> None:
     (producer,) = SENT_BY_0_5_0["csv"]["receipts"]
     assert put(site.cluster, f"{producer}/6", HEADER + site.rows([21])) == 400
     site.await_rows(range(1, 30))
-
-
-def test_a_follower_waits_for_the_end_of_an_upgrade(tmp_path: Path) -> None:
-    (logs := tmp_path / "logs").mkdir()
-    with machines_in(tmp_path) as machines:
-        nodes = found(machines, [LEVEL5] * 3)
-        command = [str(TIDECP), "ingest", "--url", ",".join(node.url for node in nodes)]
-        (log := logs / "flows.csv").write_text(LOGS["csv"](range(1, 10)))
-        assert run(*command[1:], "--patience", 1, log).returncode == 1
-        with subprocess.Popen(
-            [*command, "--follow", log], stderr=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        ) as follower:
-            try:
-                assert follower.stderr is not None
-                assert follower.stderr.readline().startswith("waiting: ")
-                log.rename(logs / "flows.csv.1")
-                log.write_text(LOGS["csv"](range(10, 21)))
-                for node in nodes:
-                    upgrade(machines, nodes, node, LEVEL6)
-                url = f"{nodes[0].url}/v1/versions/latest"
-                eventually("the rows", lambda: machines.transport.get(url).json().get("nonzeros") == 20)
-            finally:
-                follower.terminate()
-            assert "20 sent" in follower.communicate()[0]
-    assert follower.returncode == 0
 
 
 def test_logs_of_release_0_3_0_are_not_sent_again(site: Site) -> None:

@@ -14,7 +14,6 @@ from promises.workload import FIRST_HOUR
 from support.machines import Machines, machines_in
 from support.model import flows, get
 from support.trial import StartCluster, judge, publish
-from support.upgrade import LEVEL5, LEVEL6, found
 
 OTHER = {"signed": "nonnegative", "nonnegative": "signed"}
 VICTIM = "198.51.100.1"
@@ -87,8 +86,3 @@ def test_a_cluster_keeps_its_kind(start_cluster: StartCluster, kind: str) -> Non
     eventually("the node to stop", lambda: not node.is_running())
     kill([node])
     assert f"founded with {kind} factors" in node.log.read_text()
-
-
-def test_a_cluster_with_a_founder_at_level_5_is_signed(machines: Machines) -> None:
-    nodes = found(machines, [LEVEL6, LEVEL6, LEVEL5])
-    assert machines.transport.get(f"{nodes[0].url}/v1/cluster").json()["factors"] == "signed"

@@ -9,7 +9,7 @@ import pytest
 from promises.nemesis import Node, eventually, kill, start
 from support.machines import Machines, machines_in
 from support.trial import TIDECP, tidecp
-from support.upgrade import LEVEL5, LEVEL6
+from support.upgrade import PREVIOUS
 
 SENSORS = 4
 BATCH_TIMES = 12_500
@@ -77,11 +77,11 @@ def test_long_fibres_are_spread_and_outlast_failures(machines: Machines) -> None
 
 
 def test_a_tensor_from_before_the_upgrade_keeps_its_positions(machines: Machines) -> None:
-    nodes = found(machines, LEVEL5)
+    nodes = found(machines, PREVIOUS)
     send(machines, nodes[0], "first")
     for node in nodes:
         kill([node])
-        node.argv[0] = str(LEVEL6)
+        node.argv[0] = str(TIDECP)
         node.start()
         machines.await_up(nodes)
     kill(nodes[2:])

@@ -8,14 +8,11 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-import pytest
-
 from promises.nemesis import Cluster, Node, eventually, kill, start
 from promises.record import Json
 from promises.transport import Transport
 from support.failures import settled
 from support.trial import TIDECP, print_logs, tidecp
-from support.upgrade import LEVEL5, LEVEL6, await_up, restart
 
 ENTRIES = 9_000_000  # Three hours, each just large enough for three workers to seal.
 HOUR = ENTRIES // 3
@@ -114,22 +111,3 @@ def test_a_planned_stop_sends_no_sealed_cells(tmp_path: Path) -> None:
         sent = sum(cluster.entry_of(node)["moved_bytes"] for node in others) - sent
         assert sent < 2.5 * cluster.entry_of(stopped)["nonzeros"]  # A cell that is sent takes over four bytes.
         assert contents(cluster) == before
-
-
-@pytest.mark.parametrize("rolling", [False, True])
-def test_an_upgrade_seals_old_hours_with_no_further_batch(tmp_path: Path, rolling: bool) -> None:
-    with loaded(LEVEL5, tmp_path) as cluster:
-        before = contents(cluster)
-        if not rolling:
-            kill(cluster.nodes)
-        for node in cluster.nodes:
-            assert not any(map(copies, cluster.nodes))
-            restart(node, LEVEL6 if rolling else TIDECP)
-            if rolling:
-                await_up(cluster, LEVEL6)
-        cluster.await_repair()
-        await_sealing(cluster)
-        version = settled(cluster)["version"]
-        kill(cluster.nodes)
-        start(cluster.nodes)
-        assert contents(cluster, after=version) == before

@@ -34,8 +34,6 @@ def await_up(cluster: Cluster, newer: Path) -> None:
 
 
 PREVIOUS = Path(os.environ.get("TIDECP_PREVIOUS", TIDECP.with_name("tidecp_previous")))
-# A cluster that opens the folders of 0.5.0 stays at level 5 until every node has started. These two hold it there.
-LEVEL5, LEVEL6 = TIDECP.with_name("tidecp_level5"), TIDECP.with_name("tidecp_level6")
 
 
 @pytest.fixture

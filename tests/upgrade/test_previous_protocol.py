@@ -1,7 +1,5 @@
 """A cluster that is, or was, held at the protocol before. TIDECP_PREVIOUS names a program that speaks no later one."""
 
-import json
-
 import pytest
 
 from promises.client import Client
@@ -10,7 +8,7 @@ from promises.workload import FIRST_HOUR, HEADER
 from support.machines import Machines
 from support.memory import hosts
 from support.trial import TIDECP, publish, tidecp
-from support.upgrade import LEVEL5, LEVEL6, PREVIOUS, found, upgrade
+from support.upgrade import PREVIOUS, found, upgrade
 from support.upgrade import machines as machines
 
 
@@ -43,10 +41,10 @@ def pin_a_new_version(machines: Machines, node: Node) -> str:
 
 
 def test_pins_from_before_an_upgrade_outlast_a_restart(machines: Machines) -> None:
-    first, _, last = nodes = found(machines, [LEVEL6, LEVEL6, LEVEL5], rank=32)
+    first, _, last = nodes = found(machines, [TIDECP, TIDECP, PREVIOUS], rank=32)
     publish(Client([first.url], machines.transport), "hosts", [f"{HEADER}\n{hosts(0, 200_000)}"])
     paths = [pin_a_new_version(machines, first) for _ in range(25)]
-    upgrade(machines, nodes, last, LEVEL6)
+    upgrade(machines, nodes, last)
     kill(nodes)
     start(nodes)
     machines.await_up(nodes)
@@ -88,47 +86,3 @@ def test_hide_gives_one_answer_in_mid_upgrade(machines: Machines) -> None:
         return [it["counts"]["ports"] for it in reply.json().get("findings", [])]
 
     assert eventually("the scan", lambda: ports_at(nodes[0])) == eventually("the scan", lambda: ports_at(nodes[2]))
-
-
-def test_findings_go_on_through_an_upgrade_and_then_have_events(machines: Machines) -> None:
-    nodes = found(machines, [LEVEL5] * 3)
-    request = machines.transport.request
-
-    def scan(name: str, sources: range) -> None:
-        rows = (f"11.0.{i >> 8}.{i & 255},10.0.0.1,{port},{FIRST_HOUR},1\n" for i in sources for port in range(40))
-        publish(Client([nodes[0].url], machines.transport), name, [f"{HEADER}\n{''.join(rows)}"])
-        eventually("the scans", lambda: f'"total": {sources.stop},' in text_of(nodes[0], "versions/latest/findings"))
-
-    def text_of(node: Node, path: str) -> str:
-        url = f"{node.url}/v1/{path}"
-        return eventually(path, lambda: it.text if (it := request("GET", url)).status == 200 else None)
-
-    def pin() -> str:
-        url = f"{nodes[0].url}/v1/versions/latest/pin?seconds=3600"
-        return f"versions/{eventually('a pin', lambda: request('POST', url).json().get('version'))}/findings"
-
-    scan("old", range(300))
-    lists = {(path := pin()): text_of(nodes[0], path)}
-    for node in nodes[:2]:
-        upgrade(machines, nodes, node, LEVEL6)
-    scan("mixed", range(300, 600))
-    lists |= {(path := pin()): text_of(nodes[0], path)}
-    assert request("GET", f"{nodes[0].url}/v1/events").status == 503
-    assert request("POST", f"{nodes[0].url}/v1/known-good?add=10.0.0.1@north").status == 503
-    narrowed = b'{"add": {"host": "10.0.0.1", "port": 123}}'
-    assert request("POST", f"{nodes[0].url}/v1/known-good", narrowed).status == 503
-    for change in ("add=192.0.2.201,192.0.2.202", "remove=192.0.2.202/32"):
-        assert request("POST", f"{nodes[0].url}/v1/known-good?{change}").status == 200
-    kill(nodes[2:])
-    start(nodes[2:])
-    assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())
-
-    upgrade(machines, nodes, nodes[2], LEVEL6)
-    scan("new", range(600, 601))
-    kill(nodes)
-    start(nodes)
-    assert all(text_of(node, path) == text for node in nodes for path, text in lists.items())
-    events = json.loads(text_of(nodes[2], "events"))["events"]
-    assert [(it["id"], it["type"], it["finding"]["id"]) for it in events] == [(i, "opened", i) for i in range(1, 602)]
-    entries = request("POST", f"{nodes[0].url}/v1/known-good", narrowed).json()["entries"]
-    assert [(it["host"], it["port"]) for it in entries] == [("10.0.0.1", 123), ("192.0.2.201", None)]

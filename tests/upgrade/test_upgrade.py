@@ -1,6 +1,7 @@
 """Folders that a release wrote open whole. released/make.py says how each archive was made."""
 
 import json
+import os
 import shutil
 import tarfile
 import time
@@ -15,7 +16,7 @@ from promises.record import Json
 from promises.workload import Workload
 from support.machines import machines_in
 from support.trial import StartCluster, deliver, judge, publish
-from support.upgrade import PROMISED_FIT, RELEASED
+from support.upgrade import PREVIOUS, PROMISED_FIT, RELEASED
 
 ARCHIVES = sorted(RELEASED.glob("*.tar.xz"))
 assert ARCHIVES
@@ -141,3 +142,30 @@ def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(
     eventually("a new version", lambda: bool(version_of(cluster, "latest")["version"] > last["version"]))
     assert version_of(cluster, "latest")["nonzeros"] == last["nonzeros"]
     eventually("the refusal to end", lambda: not cluster.describe().get("refusal"))
+
+
+@pytest.mark.previous
+@pytest.mark.skipif("TIDECP_PREVIOUS" not in os.environ, reason="only the real 0.7.0 works at protocol 6")
+def test_a_cluster_that_still_runs_at_protocol_6_is_refused_until_all_its_nodes_stop(tmp_path: Path) -> None:
+    with tarfile.open(RELEASED / "0.6.0.tar.xz") as packed:
+        packed.extractall(tmp_path / "released")
+    with machines_in(tmp_path) as machines:
+        *running, last = nodes = machines.peers(3, "--moved")
+        for number, node in enumerate(nodes):
+            shutil.copytree(tmp_path / "released" / f"node-{number}", node.folder)
+            node.set_flag("--rank", 8)
+        for node in running:
+            node.argv[0] = str(PREVIOUS)
+        start(running)
+        machines.resume(running)
+        machines.publish(running[0], "old")
+        last.start()
+        eventually("the refusal", lambda: "still runs at protocol 6" in last.log.read_text())
+        kill([last])
+        machines.publish(running[0], "undisturbed")
+        kill(running)
+        for node in running:
+            node.argv[0] = last.argv[0]
+        start(running)
+        assert machines.publish(running[0], "new") >= {"old", "undisturbed", "new"}
+        assert machines.describe(running[0])["protocol"] == 8

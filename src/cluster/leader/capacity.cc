@@ -80,8 +80,7 @@ Deal best_deal(std::span<const NodeId> workers, const ledger::State& state,
     }
     // Owners that a failure may leave by themselves keep their tiles, unless they only stood in.
     const bool may_give_back = (wants_room && state.work.once_spared.contains(smallest)) ||
-                               (state.roster.protocol() >= kLevel6 && !is_unknown &&
-                                spared.size() < ledger::most_spared(members));
+                               (!is_unknown && spared.size() < ledger::most_spared(members));
     if (owners.contains(smallest) && !may_give_back) break;
     spared.insert(smallest);
   }

@@ -98,8 +98,8 @@ ledger::Retain retention(const ledger::State& state, const Reports& reports) {
   const ledger::Retention& present = state.retention;
   const uint64_t bins = agreed_bins(state, modelled, present.bins);
   const uint64_t stored_bins = agreed_bins(state, stored, present.stored_bins());
-  // Until there can be a history, or while its length is in dispute, the window keeps what it has.
-  if (state.roster.protocol() < kLevel6 ? stored_bins != bins : stored_bins == 0) {
+  // While the history's length is in dispute, the window keeps what it has.
+  if (stored_bins == 0) {
     return {ledger::keeps_more(bins, present.bins) ? bins : present.bins};
   }
   return {bins, stored_bins > bins ? stored_bins : 0};

@@ -178,15 +178,5 @@ TEST_F(RetentionTest, AllMustAgreeToShortenItAndOneCanLengthenIt) {
   EXPECT_EQ(kept(), 0);
 }
 
-TEST_F(RetentionTest, NoWindowIsShortenedBeforeThereCanBeAHistory) {
-  apply(ledger::Retain{48});
-  state_.roster.members.at(0).protocol = kLevel6 - 1;
-  wish({24, 24, 24, 24, 24});
-  for (Report& report : std::views::values(reports_)) report.history_bins = {720};
-  EXPECT_EQ(retention(state_, reports_), ledger::Retain{48});
-  state_.roster.members.at(0).protocol = kLevel6;
-  EXPECT_EQ(retention(state_, reports_), (ledger::Retain{24, 720}));
-}
-
 }  // namespace
 }  // namespace tidecp::leader

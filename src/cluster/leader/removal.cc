@@ -174,9 +174,7 @@ bool RemovalCheck::are_fragments_read_without(NodeId node) {
   const uint64_t term = ledger_.consensus().term();
   if (!reading_ || reading_->term != term) reading_ = {term, {rpc_.env().random()}};
   net::Calls<Proofread> calls(rpc_);
-  for (const NodeId voter : staying.list()) {
-    if (roster.find(voter)->protocol >= kLevel7) calls.add(voter, reading_->request);
-  }
+  for (const NodeId voter : staying.list()) calls.add(voter, reading_->request);
   size_t awaited = calls.outstanding();
   const Time deadline = rpc_.env().now() + kProofreadPatience;
   while (const auto answer = calls.next(deadline)) awaited -= answer->reply.value_or(false);

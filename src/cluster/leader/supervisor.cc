@@ -145,7 +145,7 @@ Duration Supervisor::own_silence(NodeId node) const {
 }
 
 std::optional<ledger::Record> Supervisor::decide() {
-  if (!state_.founding.settings || state_.roster.is_of_first_releases()) return std::nullopt;
+  if (!state_.founding.settings || state_.awaits_conversion()) return std::nullopt;
   hear_neighbours();
   doubt_silent_boots();
   watch_workers();
@@ -376,7 +376,7 @@ std::optional<ledger::Retain> Supervisor::next_retention() const {
 std::optional<ledger::ModelAll> Supervisor::next_widening() {
   if (state_.retention.bins != 0) has_widened_ = false;
   const bool is_due = state_.retention.bins == 0 && state_.history.span && state_.has_window() &&
-                      state_.roster.protocol() >= kLevel7 && none_wants_window(state_, reports_);
+                      none_wants_window(state_, reports_);
   if (!is_due || std::exchange(has_widened_, true)) return std::nullopt;
   return ledger::ModelAll();
 }

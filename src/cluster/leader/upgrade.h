@@ -18,8 +18,8 @@ Choice choose_of_one_release(std::span<const Candidate> candidates, const ledger
                              const Reports& reports);
 
 // A node counts on the workers, and on the members that have booted since the attempt began: it
-// writes its stripes to those, and stops gently if they are a majority. Release 0.5.0 knows no
-// other way, so the leader *enlists* a standby by recording its boot again. These are the ones that
+// writes its stripes to those, and stops gently if they are a majority. So
+// the leader *enlists* a standby by recording its boot again. These are the ones that
 // it has yet to enlist.
 std::vector<NodeId> standbys_to_enlist(const Roll& roll);
 

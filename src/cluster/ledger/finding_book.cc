@@ -15,15 +15,11 @@ bool keeps_old(const State& state) { return state.roster.protocol() < kLevel6; }
 
 }  // namespace
 
-size_t FindingExcerpt::bytes(Version version) const {
-  return old ? old->bytes_listed_in({&version, 1}) : book->bytes_kept_for({&version, 1});
-}
+size_t FindingExcerpt::bytes(Version version) const { return book->bytes_kept_for({&version, 1}); }
 
 void FindingExcerpt::write(wire::Writer& writer) const {
-  writer.put(old ? kOldExcerptFormat : kExcerptFormat);
-  if (!old) return writer.put(book);
-  writer.put(*old);
-  writer.put(old->details());
+  writer.put(kExcerptFormat);
+  writer.put(book);
 }
 
 FindingExcerpt FindingExcerpt::read(wire::Reader& reader) {
@@ -31,12 +27,11 @@ FindingExcerpt FindingExcerpt::read(wire::Reader& reader) {
     return {reader.get<Shared<findings::Book>>()};
   auto old = reader.get<format5::Book>();
   old.attach(reader.get<format5::Details>());
-  return {Shared(old.upgraded()), std::move(old)};
+  return {Shared(old.upgraded())};
 }
 
-FindingExcerpt FindingBook::excerpt(const State& state, Version version) const {
-  return {Shared(book->excerpt(version)),
-          keeps_old(state) ? std::optional(old.excerpt(version)) : std::nullopt};
+FindingExcerpt FindingBook::excerpt(Version version) const {
+  return {Shared(book->excerpt(version))};
 }
 
 double FindingBook::share_of_limits(const State& state) {

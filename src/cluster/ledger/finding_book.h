@@ -40,7 +40,6 @@ struct Trust {
 // The findings of one version, as the fragment store keeps them for a pin.
 struct FindingExcerpt {
   Shared<findings::Book> book;
-  std::optional<findings::format5::Book> old;  // If it was made below protocol level 6.
 
   size_t bytes(Version version) const;
 
@@ -84,7 +83,7 @@ struct FindingBook {
   uint64_t known_good_stamp(uint64_t now) const;
 
   bool lists(Version version) const { return !unlisted.contains(version); }
-  FindingExcerpt excerpt(const State& state, Version version) const;
+  FindingExcerpt excerpt(Version version) const;
 
   // Lets go of what only versions that have expired listed.
   void forget_expired(const State& state);

@@ -22,13 +22,29 @@ Ledger::Ledger(net::Rpc& rpc, consensus::Options options)
 
 Time Ledger::deadline() const { return env_.now() + 3s + 10ms * state_.roster.members.size(); }
 
-// A record that sets the cluster's level is written for that level.
+// A record that sets the cluster's level is written for that level. Old folders may need a resume
+// before they can be converted.
 Bytes Ledger::encode(const Record& record) const {
-  if (const auto* charter = std::get_if<Charter>(&record)) {
+  if (const auto* charter = std::get_if<Charter>(&record))
     return encode_record(record, charter->protocol);
+  if (std::holds_alternative<Convert>(record)) return encode_record(record, kLevel8);
+  if (state_.awaits_conversion() && !std::holds_alternative<Renumber>(record))
+    throw Error(Code::kUnavailable, "the folders of an earlier release are yet to be converted");
+  return encode_record(record, state_.roster.protocol());
+}
+
+// Nodes of 0.7.0 speak both with this one and with 0.6.0, and would end at the record.
+void Ledger::convert() {
+  const auto members = std::views::values(state_.roster.members);
+  if (std::ranges::count(members, kLevel7, &Member::protocol) == 0 ||
+      consensus_.oldest_protocol() >= kLevel8) {
+    propose(Convert{});
+  } else if (state_.awaits_conversion()) {
+    env_.die(fmt::format(
+        "the cluster still runs at protocol {}: finish its upgrade to 0.7.0 first, or stop every "
+        "node and start them all with this release",
+        state_.roster.protocol()));
   }
-  const bool raises = std::holds_alternative<Raise>(record);
-  return encode_record(record, raises ? kLevel6 : state_.roster.protocol());
 }
 
 uint64_t Ledger::propose(const Record& record) {
@@ -43,7 +59,7 @@ Time Ledger::keep_confirmed(Duration age) {
   const Time now = env_.now();
   const std::optional<Time> last = in_touch_ ? shown_tokens().confirmed_at : std::nullopt;
   if (last && *last > now - age) return *last;
-  confirm(/*is_patient=*/last && state_.roster.protocol() >= kLevel6);
+  confirm(/*is_patient=*/last.has_value());
   return now;
 }
 
@@ -92,12 +108,10 @@ Bytes Ledger::resumption(int64_t now) {
   return encode(renumber_at(now, born, state_.next_version(), env_.random()));
 }
 
-void Ledger::record_founding(Settings settings) {
+void Ledger::record_founding(const Settings& settings) {
   // A leader that did not carry out the founding takes the founders to be of its own release.
   const consensus::Founders founders =
       consensus_.founders().value_or(consensus::Founders{kProtocol.newest});
-  // An older founder could neither read nor compute any other kind.
-  if (founders.protocol < kLevel6) settings.factors = factors::Kind::kSigned;
   propose(Charter{settings, founders.protocol, birth_at(founders.wall_seconds)});
 }
 

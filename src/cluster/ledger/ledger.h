@@ -49,7 +49,11 @@ class Ledger : private consensus::StateMachine {
   std::optional<consensus::Shortfall> resume(bool only_copies);
 
   // Commits the first record of a new cluster. It is for the leader.
-  void record_founding(Settings settings);
+  void record_founding(const Settings& settings);
+
+  // Brings the ledger of release 0.6.0 or an earlier one to this release's level. It ends this node
+  // if nodes of an earlier release still run.
+  void convert();
 
   // On the leader, commits the time of a new cluster's founding if that record lacked it.
   void record_birth();

@@ -14,7 +14,7 @@ class LoneLedger {
 
   LoneLedger() {
     state.set_members({{0, "a"}});
-    apply(Charter{.protocol = kLevel6});
+    apply(Charter{.protocol = kLevel7});
     apply(Boot{0, 1});
     apply(Audit{0, 1});
     apply(Attempt{{0}});

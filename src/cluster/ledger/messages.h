@@ -34,8 +34,7 @@ struct PleaseAdmitMore {
   wire::Added<std::optional<uint64_t>> least_entries;
 };
 
-// From a root whose next version waits for a long refresh, and again when that has ended. It is
-// sent from level 7 on.
+// From a root whose next version waits for a long refresh, and again when that has ended.
 struct VersionIsHeld {
   static constexpr net::MessageKind kKind = 62;
   static constexpr Lane kLane = Lane::kControl;

@@ -36,17 +36,20 @@ void Roster::apply(const Entry& /*entry*/, const Relieve& relieve) {
   if (Relief& relief = relieved[relieve.node]; relief != Relief::kStopping) relief = relieve.relief;
 }
 
+void Roster::apply(const Entry& entry, const Convert& /*convert*/) {
+  if (entry.state.awaits_conversion()) raise_to(kLevel8);
+}
+
 void Roster::apply(const Entry& entry, const Raise& /*raise*/) {
-  if (!can_be_raised(entry.state)) return;
-  for (Member& member : std::views::values(members)) {
-    member.protocol = std::max(member.protocol, kLevel6);
+  if (entry.state.founding.settings && is_of_first_releases() &&
+      std::ranges::count(std::views::values(members), kLevel6 - 1, &Member::protocol) == 0) {
+    raise_to(kLevel6);
   }
 }
 
-// A new cluster has no level either, until its Charter gives it that of its founders.
-bool Roster::can_be_raised(const State& state) const {
-  return state.founding.settings && is_of_first_releases() &&
-         std::ranges::count(std::views::values(members), kLevel6 - 1, &Member::protocol) == 0;
+void Roster::raise_to(uint32_t level) {
+  for (Member& member : std::views::values(members))
+    member.protocol = std::max(member.protocol, level);
 }
 
 void Roster::apply(const Entry& /*entry*/, const Locate& locate) {

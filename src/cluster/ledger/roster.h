@@ -37,8 +37,12 @@ struct Relieve {
   Relief relief = Relief::kNone;
 };
 
-// Brings the folders of a release up to 0.4.0 to level 6, although a member may never boot again.
-// It has no effect while a member last ran release 0.5.0, which could not read it.
+// Brings a ledger that is below level 7 to level 8, although a member may never boot again. It is
+// the first record that this release adds to the log of such folders.
+struct Convert {};
+
+// With this, 0.6.0 and 0.7.0 brought the folders of a release up to 0.4.0 to level 6. It has no
+// effect while a member last ran release 0.5.0.
 struct Raise {};
 
 // A node says which others may fail with it, which counts from the next attempt on, and how much of
@@ -75,6 +79,7 @@ struct Roster {
   void apply(const Entry& entry, const Boot& boot);
   void apply(const Entry& entry, const Leave& leave);
   void apply(const Entry& entry, const Relieve& relieve);
+  void apply(const Entry& entry, const Convert& convert);
   void apply(const Entry& entry, const Raise& raise);
   void apply(const Entry& entry, const Locate& locate);
 
@@ -87,9 +92,8 @@ struct Roster {
   uint32_t protocol() const;
 
   // Whether the log is still as a release up to 0.4.0 left it. Its records must have the effect
-  // that they had then, and nothing is computed until a Raise or the members' boots end that.
+  // that they had then.
   bool is_of_first_releases() const { return protocol() < 5; }
-  bool can_be_raised(const State& state) const;
 
   // The voters, then the voters after the change if one is being prepared.
   std::vector<fragments::NodeSet> configurations() const;
@@ -103,6 +107,9 @@ struct Roster {
   std::vector<NodeId> update(const std::vector<consensus::Member>& configuration);
 
   Flaw flaw(const State& state) const;
+
+ private:
+  void raise_to(uint32_t level);
 };
 
 }  // namespace tidecp::ledger

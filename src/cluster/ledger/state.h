@@ -41,6 +41,10 @@ struct State {
   // The first that any book has.
   Flaw flaw() const;
 
+  // Whether release 0.6.0 or an earlier one left it so. A new cluster has no level either, until
+  // its Charter gives it that of its founders.
+  bool awaits_conversion() const { return founding.settings && roster.protocol() < kLevel7; }
+
   // Null before the first version.
   const Published* latest() const { return versions.latest(); }
   Version latest_version() const { return versions.latest_version(); }

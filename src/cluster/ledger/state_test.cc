@@ -259,8 +259,8 @@ Record survey_of(const State& state, bool is_large) {
   if (is_large) finding.detail.callers.resize(kPolicy.most_pinned_bytes * 2 / 5);
   const findings::Update update{.put = {{findings::Packed::of(finding)}}};
   if (state.roster.protocol() >= kLevel6) return PackedSurvey{state.work.attempt, update};
-  const auto old = findings::format5::Update::of(update);
-  return DetailedSurvey{{state.work.attempt, old}, findings::format5::details_of(old.put)};
+  const findings::format5::Finding old{.id = 1, .src = one, .dst = one, .port = one, .hours = one};
+  return DetailedSurvey{{state.work.attempt, {.put = {old}}}, {Shared(finding.detail)}};
 }
 
 size_t findings_in(const State& state, Version version) {
@@ -439,26 +439,36 @@ TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
   EXPECT_EQ(whole_coverage(restored, 2), (Coverage{{"p", {{0, 1}}}}));
 }
 
-TEST_F(StateTest, BelowLevel6RecordsAndSnapshotsAreOfFormat5) {
+TEST_F(StateTest, ASnapshotHasTheFormatOfItsLevel) {
   EXPECT_EQ(encode_snapshot(state_).front(), 8);
   state_.roster.members.at(2).protocol = 7;
   EXPECT_EQ(encode_snapshot(state_).front(), 7);
-  state_.roster.members.at(2).protocol = 6;
-  EXPECT_EQ(encode_snapshot(state_).front(), 6);
-  state_.roster.members.at(2).protocol = 5;
+  EXPECT_THROW(encode_record(Promote{}, 7), Error);
+}
+
+TEST_P(AtLevel, AnOldLedgerIsConvertedWholeWithoutItsAbsentMembers) {
   admit(offer({0}));
+  apply(survey_of(state_, true));
   publish();
   apply(checkpoint());
   apply(Keep{1, {{2, receipt()}}});
   apply(Pin{1min, "a"});
-  const Bytes snapshot = encode_snapshot(state_);
-  EXPECT_EQ(snapshot.front(), 5);
-  EXPECT_EQ(wire::encode(decode_snapshot(snapshot)), wire::encode(state_));
+  State reopened = decode_snapshot(encode_snapshot(state_));
+  for (State* state : {&state_, &reopened}) {
+    state->apply(index_ + 1, survey_of(*state, false));
+    ASSERT_TRUE(state->awaits_conversion());
+    state->apply(index_ + 2, Convert{});
+    EXPECT_EQ(state->roster.protocol(), kLevel8);
+    EXPECT_EQ(findings_in(*state, 1), 1);
+    EXPECT_EQ(state->findings.book->events().kept().size(), 1);
+  }
+  EXPECT_TRUE(wire::encode(reopened) == wire::encode(state_));
+}
 
-  const Record advance = Advance{publication(), {offer({1})}};
-  EXPECT_EQ(encode_record(advance, 5).front(), 5);
-  EXPECT_EQ(wire::encode(decode_record(encode_record(advance, 5))), wire::encode(advance));
-  EXPECT_THROW(encode_record(Raise{}, 5), Error);
+TEST_F(StateTest, AClusterAtLevel7IsNotConverted) {
+  state_.roster.members.at(2).protocol = kLevel7;
+  apply(Convert{});
+  EXPECT_EQ(state_.roster.protocol(), kLevel7);
 }
 
 TEST(Roster, TheProtocolIsThatOfTheOldestMember) {
@@ -482,7 +492,7 @@ TEST(Roster, TheProtocolIsThatOfTheOldestMember) {
 TEST(Roster, AnOldFolderIsRaisedWithoutItsAbsentMembersUnlessOneRunsTheLastRelease) {
   State state;
   state.set_members({{0, "a:1"}, {1, "b:1"}, {2, "c:1"}});
-  EXPECT_FALSE(state.roster.can_be_raised(state)) << "its founders may be of the last release";
+  EXPECT_FALSE(state.awaits_conversion()) << "its founders may be of the last release";
   state.apply(1, Found{});
   for (NodeId node = 0; node < 3; ++node) state.apply(1 + node, Boot{node, 1, "", 4U + node});
   state.apply(4, Raise{});

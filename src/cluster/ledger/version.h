@@ -50,7 +50,7 @@ struct Published {
   Shared<std::vector<Retired>> retired;  // The most recent few hundred, oldest first.
   std::optional<Key> history_start;      // Set if the times from here to its window are stored.
   std::optional<Key> complete_from;      // The latest stored_start() of any version up to this.
-  bool is_of_level6 = false;             // No node of 0.5.0 can serve it.
+  bool is_of_level6 = true;              // Only 0.7.0 reads this.
 
   // The first time that is stored, unless all are.
   std::optional<Key> stored_start() const {

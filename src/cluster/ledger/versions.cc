@@ -113,7 +113,6 @@ void VersionBook::publish(const Entry& entry, const Publication& publication) {
   if (state.history.span && next.figures.window_start) {
     next.history_start = Key{0, state.history.span->start};
   }
-  next.is_of_level6 = state.roster.protocol() >= kLevel6;
   next.complete_from = std::max(state.retention.complete_from(before), next.stored_start());
   retained[publication.version] = {.published = Shared(std::move(next))};
   if (state.roster.is_of_first_releases()) return;

@@ -28,7 +28,7 @@ void Saves::collect() {
   const SaveOutcome outcome = job_->take(worker_.attempt);
   took_ = std::exchange(job_, {})->took();
   saved_at_ = worker_.env().now();
-  if (worker_.attempt.state().roster.protocol() >= kLevel6) last_save_ = outcome;
+  last_save_ = outcome;
   if (is_recorded(outcome)) {
     ++worker_.progress.checkpoints;
   } else {

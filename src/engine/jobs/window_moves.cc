@@ -144,7 +144,6 @@ bool WindowMoves::save_wider(Share wider, std::optional<Key> start, Version late
 void WindowMoves::stop_widening(uint64_t wanted) {
   if (!worker_.team.is_root()) return;
   worker_.env().locked([&]() LOCKED {
-    if (worker_.attempt.state().roster.protocol() < kLevel7) return;
     spdlog::warn(
         "the history's hours do not fit or cannot be read, so the window will grow "
         "only with new ones");

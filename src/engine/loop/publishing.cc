@@ -34,7 +34,7 @@ ledger::Figures figures_of(const Share& share, std::span<const Tally> tallies) {
 bool record_imprint(const Attempt& attempt, uint64_t cell_digest,
                     std::span<const Tally> tallies) LOCKED {
   const ledger::State& state = attempt.state();
-  if (state.roster.protocol() < kLevel7 || state.imprints.find(cell_digest)) return true;
+  if (state.imprints.find(cell_digest)) return true;
   ledger::Imprint imprint{attempt.number, cell_digest};
   for (const Tally& tally : tallies) {
     if (!tally.imprint) return true;

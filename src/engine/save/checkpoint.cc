@@ -91,10 +91,7 @@ Checkpoint deal_out(Team& team, Checkpoint whole) {
 bool write_jointly(const Attempt& attempt, Team& team, ObjectEncoder& encoder,
                    Checkpoint& checkpoint) {
   const net::Topology& topology = attempt.site.rpc.topology();
-  const auto has_objects = [&]() LOCKED { return attempt.state().roster.protocol() >= kLevel6; };
-  if (!topology.is_wide(team.size()) || !team.agree(locked(attempt.env(), has_objects))) {
-    return false;
-  }
+  if (!topology.is_wide(team.size())) return false;
   std::optional<Bytes> part =
       encode_part(encoder, team.size() * kCheckpointPolicy.most_joint_bytes_per_node);
   double too_large = part ? 0 : 1;

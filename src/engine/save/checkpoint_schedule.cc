@@ -102,8 +102,7 @@ bool is_sealing_owed(const Attempt& attempt, const SaveOccasion& occasion) {
     return !checkpoint.is_sealed() && checkpoint.times.last != tensor::Times().last &&
            checkpoint.cells >= attempt.site.options.files.least_cells * attempt.workers->size();
   };
-  return attempt.state().roster.protocol() >= kLevel6 &&
-         std::ranges::any_of(attempt.state().catalog.checkpoints, could_be_sealed);
+  return std::ranges::any_of(attempt.state().catalog.checkpoints, could_be_sealed);
 }
 
 // Only a save frees the disk of what has expired. One short bin is not worth a save of the open
@@ -222,8 +221,7 @@ SaveScope scope_of_save(const Attempt& attempt, const SaveOccasion& occasion) {
   const Scatter at_rest = state.is_degraded() ? Scatter::kInMemory : Scatter::kAll;
   // The log must be freed even if sealing keeps failing.
   return {.with_model = model_is_due(attempt, occasion.idle),
-          .with_files = state.roster.protocol() >= kLevel6 &&
-                        occasion.last_save != SaveOutcome::kFailedToSeal &&
+          .with_files = occasion.last_save != SaveOutcome::kFailedToSeal &&
                         std::ranges::none_of(*attempt.workers, is_leaving),
           .is_quiet = occasion.is_quiet,
           .scatter = occasion.is_filling_a_host ? Scatter::kNone : at_rest};

@@ -87,7 +87,7 @@ void Scheduler::plan_step(Plan& plan, Step& step) {
   const auto invitation = may_invite ? pace_.invitation() : std::nullopt;
   if (is_cells_only) {
     step.round = RoundKind::kCellsOnly;
-  } else if (plan.may_stage_early && plan.state().roster.protocol() >= kLevel6) {
+  } else if (plan.may_stage_early) {
     step.round = RoundKind::kStagedEarly;
   }
   if (plan.through > plan.share.through) {
@@ -135,7 +135,7 @@ void Scheduler::tell_of_hold(const Step& step, std::optional<uint64_t> most_pend
   const Time now = attempt_.env().now();
   const bool is_known =
       most_pending ? told_of_hold_at_ > now - ledger::VersionIsHeld::kRepeat : !told_of_hold_at_;
-  if (!leader || is_known || attempt_.state().roster.protocol() < kLevel7) return;
+  if (!leader || is_known) return;
   told_of_hold_at_ = most_pending ? std::optional(now) : std::nullopt;
   attempt_.site.rpc.send(*leader,
                          ledger::VersionIsHeld{attempt_.number, step.version, most_pending});

@@ -12,12 +12,6 @@ bool is_much_alike(const ledger::Figures& before, const ledger::Figures& now) {
          std::abs(now.energy - before.energy) <= findings::kPolicy.least_model_change * now.energy;
 }
 
-ledger::Record record_of_format5(const Attempt& attempt, const findings::Update& update) {
-  auto old = findings::format5::Update::of(update);
-  findings::format5::Details details = findings::format5::details_of(old.put);
-  return ledger::DetailedSurvey{{attempt.number, std::move(old)}, std::move(details)};
-}
-
 }  // namespace
 
 std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt) {
@@ -66,33 +60,18 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
                       attempt.state().networks.checksum());
   });
   now.known_good = known_good_of(attempt, rules, sites, networks);
-  const auto [book, is_format5] = locked(attempt.env(), [&]() LOCKED {
-    return std::pair(attempt.state().findings.book, attempt.state().roster.protocol() < kLevel6);
-  });
-  const uint32_t protocol =
-      locked(attempt.env(), [&]() LOCKED { return attempt.state().roster.protocol(); });
-  now.keeps_extras = protocol >= kLevel7;
-  now.keeps_likeness = protocol >= kLevel8;
-  now.recalls_routines = !is_format5 && locked(attempt.env(), [&]() LOCKED {
+  const Shared<findings::Book> book = locked(attempt.env(), [&]() LOCKED {
     const ledger::Retention& retention = attempt.state().retention;
-    return retention.bins != 0 && retention.stored_bins() == retention.bins;
+    now.keeps_likeness = attempt.state().roster.protocol() >= kLevel8;
+    now.recalls_routines = retention.bins != 0 && retention.stored_bins() == retention.bins;
+    return attempt.state().findings.book;
   });
-  if (is_format5) {
-    // That format cannot say that a finding was dropped, so none is.
-    now.most_current = findings::format5::kMostCurrent;
-    now.may_drop = false;
-    findings::format5::reduce(surveyed.findings);
-  }
   findings::Update update = findings::compare(*book, std::move(surveyed), now);
   const findings::Extent before = book->extent();
-  const bool is_as_complete =
-      is_format5 ? update.extent.batches == before.batches : update.extent == before;
   // A record would bring one more version.
-  if (update.put.empty() && update.ended.empty() && is_as_complete) return;
+  if (update.put.empty() && update.ended.empty() && update.extent == before) return;
   for (findings::Update& part : findings::split(std::move(update), before)) {
-    const ledger::Record record = is_format5
-                                      ? record_of_format5(attempt, part)
-                                      : ledger::PackedSurvey{attempt.number, std::move(part)};
+    const ledger::Record record = ledger::PackedSurvey{attempt.number, std::move(part)};
     attempt.env().locked([&]() LOCKED { attempt.site.ledger.propose(record); });
   }
 }

@@ -125,8 +125,8 @@ ledger::ArrivalBook note_arrivals(const Attempt& attempt, const Traffic& traffic
 
 // Whether a bin can be filed, and so stay stored, although no traffic has moved the window past it.
 bool may_file_early(const ledger::State& state, std::optional<Key> window_start) {
-  return state.roster.protocol() >= kLevel7 && state.founding.settings->schema.is_flows() &&
-         window_start && window_start == state.latest()->figures.window_start &&
+  return state.founding.settings->schema.is_flows() && window_start &&
+         window_start == state.latest()->figures.window_start &&
          state.refusal() != ledger::Refusal::kDisk;
 }
 
@@ -169,7 +169,7 @@ WindowMove follow_traffic(const Traffic& traffic, const ledger::ArrivalBook& arr
 // Moves the history's end where no filing does.
 void catch_history_up(const Attempt& attempt, uint64_t window_end, const WindowMove& move) LOCKED {
   const auto& span = attempt.state().history.span;
-  if (!span || attempt.state().roster.protocol() < kLevel7) return;
+  if (!span) return;
   const uint64_t end =
       std::max(std::min(move.stored_end.value_or(window_end), window_end), move.released_end);
   try {
@@ -181,7 +181,7 @@ void catch_history_up(const Attempt& attempt, uint64_t window_end, const WindowM
 
 bool history_lags(const ledger::State& state, uint64_t window_end) {
   const auto& span = state.history.span;
-  return span && state.roster.protocol() >= kLevel7 && span->traffic_end < window_end;
+  return span && span->traffic_end < window_end;
 }
 
 // The window may start no later than this. There is no such limit if the cluster keeps no history.
@@ -199,8 +199,7 @@ void follow_history(const ledger::State& state, std::optional<Key> current, Wind
   if (const auto& filing = state.history.filing; filing && filing->begun.end > move.file_until) {
     move.file_until = filing->begun.end;
     // Its first try has moved the history's end as far as its traffic allowed.
-    if (!move.stored_end && state.roster.protocol() >= kLevel7)
-      move.stored_end = state.history.span->traffic_end;
+    if (!move.stored_end) move.stored_end = state.history.span->traffic_end;
   }
   move.start.reset();
   if (*filed > current.value_or(Key()).low) move.start = Key{0, *filed};
@@ -227,8 +226,7 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
     const Pressure if_full =
         check.overdue && bins.has_waiting_sender ? Pressure::kOverdue : Pressure::kFull;
     return std::tuple(
-        traffic_of(state, check, bins, share.window_start),
-        state.roster.protocol() >= kLevel7 && state.history.is_kept(state),
+        traffic_of(state, check, bins, share.window_start), state.history.is_kept(state),
         check.full && may_file_early(state, share.window_start) ? if_full : Pressure::kNone);
   });
   read_contents(attempt, traffic);

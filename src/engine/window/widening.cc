@@ -51,7 +51,6 @@ class Growth {
 void set_components_aside(const Attempt& attempt, const ledger::HistoryView& view) {
   Env& env = attempt.env();
   const uint32_t protocol = locked(env, [&]() LOCKED { return attempt.state().roster.protocol(); });
-  if (protocol < kLevel7) return;
   history::Archive& archive = attempt.site.archive;
   SoloTeam team(attempt.self());
   history::PackWriter writer(env, attempt.site.objects, team, archive.policy(), protocol);

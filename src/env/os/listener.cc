@@ -97,9 +97,10 @@ awaitable<void> Listener::pass_to_lane(std::shared_ptr<Connection> connection,
   if (preamble.magic != Preamble().magic || preamble.lane >= kLanes) {
     complain("the caller is not a tidecp node");
   } else if (!kProtocol.meets(preamble.level)) {
-    complain(fmt::format(
-        "the caller speaks protocol {} and this node {}: upgrade through each release in turn",
-        preamble.level, kProtocol.newest));
+    complain(
+        fmt::format("the caller speaks protocol {} and this node {}: "
+                    "stop every node and upgrade them all, or upgrade through each release in turn",
+                    preamble.level, kProtocol.newest));
   } else if ((preamble.uses_tls != 0) != (identity_.tls != nullptr)) {
     complain("only one of the two nodes has credentials");
   } else {

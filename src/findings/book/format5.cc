@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 namespace tidecp::findings::format5 {
 namespace {
@@ -72,9 +71,7 @@ void forget(Book& book, std::span<const Version> readable) {
   }
 }
 
-// Copies the fields that both forms of a finding have alike.
-template <class To, class From>
-To converted(const From& it) {
+findings::Finding converted(const Finding& it) {
   return {.id = it.id,
           .born = it.born,
           .kind = it.kind,
@@ -93,7 +90,7 @@ To converted(const From& it) {
 }
 
 Packed packed_of(const Finding& old) {
-  auto finding = converted<findings::Finding>(old);
+  findings::Finding finding = converted(old);
   finding.detail = *old.detail.value;
   if (finding.detail.is_missing() && old.destinations > old.dst.size()) {
     std::vector<KeyRange> swept;
@@ -107,37 +104,9 @@ Packed packed_of(const Finding& old) {
 
 }  // namespace
 
-Details details_of(std::span<const Finding> findings) {
-  Details details;
-  for (const Finding& finding : findings) details.push_back(finding.detail.value);
-  return details;
-}
-
 void attach(const Details& details, std::span<Finding> findings) {
   if (details.size() != findings.size()) return;
   for (size_t i = 0; i < details.size(); ++i) findings[i].detail.value = details[i];
-}
-
-void reduce(std::vector<Packed>& found) {
-  // That release knows every beacon by its first destination and its port.
-  std::set<Subject> subjects;
-  std::erase_if(found, [&](const Packed& it) {
-    if (it.kind != Kind::kBeacon) return it.kind == Kind::kDistributedScan;
-    const findings::Finding beacon = it.shortened().unpack();
-    return !subjects.insert({it.kind, beacon.dst.front(), beacon.port.front()}).second;
-  });
-  for (Packed& it : found) it = packed_of(Update::of({.put = {{it}}}).put.front());
-}
-
-Update Update::of(const findings::Update& update) {
-  Update old{update.extent.batches};
-  for (const auto& put : update.put) {
-    findings::Finding finding = put.finding.unpack();
-    old.put.push_back(converted<Finding>(finding));
-    old.put.back().detail.value = Shared(std::move(finding.detail));
-  }
-  for (const auto& end : update.ended) old.ended.push_back(end.id);
-  return old;
 }
 
 findings::Update Update::upgraded() const {
@@ -169,15 +138,6 @@ size_t Book::bytes_listed_in(std::span<const Version> versions) const {
                    it.hours.size());
   }
   return bytes;
-}
-
-Book Book::excerpt(Version version) const {
-  const auto later = surveyed.upper_bound(version);
-  Book part{.surveyed = {{version, later == surveyed.begin() ? 0 : std::prev(later)->second}}};
-  std::ranges::copy_if(revisions, std::back_inserter(part.revisions), [&](const Revision& it) {
-    return it.from <= version && version < it.until;
-  });
-  return part;
 }
 
 void Book::apply(const Update& update, Version from, std::span<const Version> readable) {

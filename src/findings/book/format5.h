@@ -1,8 +1,7 @@
 #pragma once
 
-// The book of findings as control records and snapshots up to format 5 have it. A cluster below
-// protocol level 6 keeps this one, so that every node gives its records the same effect, and
-// derives a Book from it for reading. Nothing here may change.
+// The book of findings as control records and snapshots up to format 5 have it. An old log is
+// replayed into this one, and a Book is derived from it. Nothing here may change.
 
 #include <optional>
 
@@ -43,21 +42,15 @@ struct Finding {
 
 // The details of some findings, in their order. They are stored after those.
 using Details = std::vector<Shared<Detail>>;
-Details details_of(std::span<const Finding> findings);
 
 // Does nothing unless there is one for each.
 void attach(const Details& details, std::span<Finding> findings);
-
-// Leaves only what this format can hold of the findings.
-void reduce(std::vector<Packed>& found);
 
 struct Update {
   uint64_t batches = 0;
   std::vector<Finding> put;
   std::vector<uint64_t> ended;
 
-  // These lose the causes, the growth and the count of the unlisted.
-  static Update of(const findings::Update& update);
   findings::Update upgraded() const;
 };
 
@@ -82,9 +75,6 @@ struct Book {
 
   // Of the revisions that any of `versions` lists. They ascend.
   size_t bytes_listed_in(std::span<const Version> versions) const;
-
-  // The part that one version lists.
-  Book excerpt(Version version) const;
 
   // Makes the changes for the versions from `from` on. `readable` are the older versions that must
   // keep their findings, ascending.

@@ -35,9 +35,6 @@ struct KnownGoodEntry {
   bool is_narrowed() const { return !peer.empty() || ports != PortRange(); }
   bool has_ended(uint64_t now) const { return until && *until <= now; }
 
-  // Whether it is no more than a host, which is all that release 0.5.0 can store.
-  bool is_bare() const { return !is_narrowed() && reason.empty() && !until; }
-
   void write(wire::Writer& writer) const;
   static KnownGoodEntry read(wire::Reader& reader);
 };

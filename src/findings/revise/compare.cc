@@ -42,8 +42,7 @@ void match(const Book& book, const Surveyed& surveyed, const Circumstances& now,
       if (last == nullptr || !last->is_current()) last = &revision;
     } else if (!revision.is_current()) {
       continue;
-    } else if (!surveyed.scope.contains(subject) ||
-               (!now.may_drop && crowded_out.contains(subject))) {
+    } else if (!surveyed.scope.contains(subject)) {
       candidates.push_back({revision.finding, &revision});
     } else {
       update.ended.push_back({revision.id(), crowded_out.contains(subject)
@@ -89,7 +88,7 @@ void seat(std::vector<Candidate>& candidates, const Circumstances& now, Update& 
   seated.reserve(std::min(candidates.size(), now.most_current));
   for (size_t i = 0; i < candidates.size(); ++i) {
     Candidate& it = candidates[i];
-    if (has_place[i] || (it.is_listed() && !now.may_drop)) {
+    if (has_place[i]) {
       seated.push_back(std::move(it));
       continue;
     }
@@ -123,13 +122,9 @@ void Surveyed::update(const Surveyed& later) {
 Update compare(const Book& book, Surveyed surveyed, const Circumstances& now) {
   Update update;
   for (Packed& it : surveyed.findings) {
-    if (now.keeps_likeness && now.keeps_extras) break;
+    if (now.keeps_likeness) break;
     Finding plain = it.unpack();
     plain.looks_like = Likeness::kNone;
-    if (!now.keeps_extras) {
-      plain.parts.clear();
-      plain.memory = {};
-    }
     it = Packed::of(plain);
   }
   std::vector candidates = without_known_good(std::move(surveyed.findings), now.known_good.hosts());

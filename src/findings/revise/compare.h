@@ -42,13 +42,11 @@ struct Circumstances {
   uint64_t retained_seconds = 0;  // Or all.
   bool recalls_routines = false;  // From the book, since nothing else remembers what has expired.
 
-  // A finding's `parts` and `expired`. A node of 0.6.0 does not read them, and would answer
-  // otherwise.
-  bool keeps_extras = true;
-  bool keeps_likeness = true;  // The same for `looks_like` and 0.7.0. The reason still says it.
+  // A node of 0.7.0 does not read `looks_like`, and would answer otherwise. The reason still says
+  // it.
+  bool keeps_likeness = true;
 
   size_t most_current = kPolicy.most_current;
-  bool may_drop = true;  // Whether a listed finding may lose its place to another.
 };
 
 // What to change so that the book lists what a survey found. Small changes wait for a full one.

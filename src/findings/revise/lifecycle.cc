@@ -82,8 +82,7 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
   if (before.first_seen < now.oldest_bin &&
       !known.finding.has_source_among(now.known_good.hosts())) {
     next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
-    if (next.kind != Kind::kBeacon && now.keeps_extras)
-      next.expired = expired_of(before, next, now.known_good);
+    if (next.kind != Kind::kBeacon) next.expired = expired_of(before, next, now.known_good);
   }
   next.memory.added_by_bin = still_added(before, next, now.retained_seconds);
   if (!is_full) next.components = before.components;
@@ -129,7 +128,7 @@ void recall_routine(const Known& known, Candidate& candidate, const Circumstance
     if (phase_of(scan) != Phase::kOrdinary) set_weight(scan, 1);
   }
   // Without the expired labels, the rest of an ordinary pass would look new.
-  const bool has_widened = now.keeps_extras && add_targets(std::array{&before, &ended}, scan);
+  const bool has_widened = add_targets(std::array{&before, &ended}, scan);
   if (scan.seen_before) {
     // The window has shown it, and knows which targets were repeated.
   } else if (!has_widened && is_widened) {
@@ -147,8 +146,7 @@ void recall_routine(const Known& known, Candidate& candidate, const Circumstance
 void next_revision(const Known& known, Candidate& candidate, bool is_full,
                    const Circumstances& now) {
   carry_on(*known.last, candidate, is_full, now);
-  if (now.recalls_routines || (now.keeps_extras && now.retained_seconds > 0))
-    recall_routine(known, candidate, now);
+  if (now.recalls_routines || now.retained_seconds > 0) recall_routine(known, candidate, now);
 }
 
 Cause cause_of_end(const Packed& packed, const Circumstances& now) {

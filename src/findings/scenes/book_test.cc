@@ -219,7 +219,6 @@ TEST_F(BookTest, LetsNoKindOrSiteCrowdOutAnother) {
                           fmt::format("opened {}", weakest + 2)));
   EXPECT_EQ(book.extent().unlisted[Kind::kPortScan], 13);
   EXPECT_THAT(survey(found, {.most_current = 10}), IsEmpty());
-  EXPECT_THAT(survey(found, {.most_current = 5, .may_drop = false}), IsEmpty());
   EXPECT_EQ(survey(found).size(), 13);
   EXPECT_EQ(book.extent().unlisted.total(), 0);
 }
@@ -283,18 +282,26 @@ TEST_F(BookTest, ACopyIsUnchangedByLaterUpdates) {
 }
 
 TEST_F(BookTest, InheritsTheFindingsOfFormat5WithTheirIds) {
-  format5::Book old;
-  const auto survey_old = [&](const std::vector<Finding>& found, Version from) {
-    Surveyed surveyed;
-    std::ranges::transform(found, std::back_inserter(surveyed.findings), Packed::of);
-    format5::reduce(surveyed.findings);
-    const Update update = compare(old.upgraded(), surveyed);
-    old.apply(format5::Update::of(update), from, std::array<Version, 1>{1});
-    return update.put.size() + update.ended.size();
+  const auto old_scan = [](uint64_t id, uint32_t source, uint32_t ports) {
+    const Finding it = scan(source, ports);
+    return format5::Finding{.id = id,
+                            .kind = it.kind,
+                            .score = it.score,
+                            .src = it.src,
+                            .dst = it.dst,
+                            .port = it.port,
+                            .hours = it.hours,
+                            .first_seen = it.first_seen,
+                            .sources = it.sources,
+                            .destinations = it.destinations,
+                            .ports = it.ports,
+                            .flows = it.flows,
+                            .detail = {Shared(it.detail)}};
   };
-  survey_old({scan(1, 100), scan(2, 200)}, 1);
-  EXPECT_EQ(survey_old({scan(1, 300), scan(3, 50)}, 2), 3);
-  EXPECT_EQ(survey_old({scan(1, 300), scan(3, 50)}, 2), 0);
+  format5::Book old;
+  const std::array<Version, 1> readable{1};
+  old.apply({.put = {old_scan(0, 2, 200), old_scan(0, 1, 100)}}, 1, readable);
+  old.apply({.put = {old_scan(2, 1, 300), old_scan(0, 3, 50)}, .ended = {1}}, 2, readable);
   book = old.upgraded();
   book.open_inherited();
   version = 2;

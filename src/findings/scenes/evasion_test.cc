@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "findings/book/format5.h"
 #include "findings/quick/quick_survey.h"
 #include "findings/revise/growth.h"
 #include "findings/rules/beacons.h"
@@ -188,10 +187,6 @@ TEST(Evasion, ADistributedScanGrowsHidesAndFiltersByAllOfItsSources) {
   EXPECT_EQ(scan.sources, 1199);
   EXPECT_TRUE(hide(scan, networks("10.9.0.0/16")));
   EXPECT_FALSE(hide(scan, networks("0.0.0.0/0")));
-
-  std::vector stored{Packed::of(before)};
-  format5::reduce(stored);
-  EXPECT_THAT(stored, IsEmpty());
 }
 
 TEST(Order, AWideScanComesBeforeABeaconAndThatBeforeAResolversCalls) {

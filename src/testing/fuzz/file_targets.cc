@@ -109,7 +109,7 @@ std::vector<Bytes> recorded_records() {
       }
     }
   }
-  records.push_back(ledger::encode_record(ledger::Raise{}, kLevel6));
+  records.push_back(ledger::encode_record(ledger::Convert{}, kLevel8));
   records.push_back("\2" + absl::HexStringToBytes(ledger::kRecordOfFormat2));
   return records;
 }

@@ -4,6 +4,6 @@
 
 namespace tidecp {
 
-constinit const Protocol kProtocol{.oldest = 6, .newest = 7};
+constinit const Protocol kProtocol{.oldest = 7, .newest = 7};
 
 }  // namespace tidecp

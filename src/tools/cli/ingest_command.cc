@@ -57,15 +57,12 @@ Duration patience_of(const Flags& flags) {
   return flags.waits_for_ever ? kForEver : from_seconds(flags.patience_seconds);
 }
 
-// It also waits for the end of an upgrade from release 0.5.0, which keeps no cursors.
 client::Settings discover(client::Cluster& cluster, const Flags& flags, ingest::Report& report) {
   const Time deadline = std::chrono::steady_clock::now() + patience_of(flags);
   for (bool is_first = true;; is_first = false) {
     try {
       const Duration round = std::min<Duration>(deadline - std::chrono::steady_clock::now(), 10s);
-      const client::Settings settings = cluster.discover(true, round);
-      if (!flags.dry_run) ingest::require_cursors(cluster, round);
-      return settings;
+      return cluster.discover(true, round);
     } catch (const Error& error) {
       if (error.code() != Code::kUnavailable || std::chrono::steady_clock::now() >= deadline) throw;
       if (is_first) report.say(fmt::format("waiting: {}", error.what()));

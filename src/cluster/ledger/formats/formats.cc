@@ -7,26 +7,24 @@ namespace tidecp::ledger {
 namespace {
 
 constexpr uint32_t kOldestFormat = 2;
-constexpr uint32_t kFormat = kLevel8;
 
 // From level 6 on, a format has the number of its level, and only adds records and books.
-uint32_t format_at(uint32_t level) { return std::min(level, kFormat); }
+constexpr uint32_t kFormat = kLevel8;
 
 uint32_t level_of(const Record& record) {
-  static const size_t last_of_level6 = Record(Excuse{}).index();
   static const size_t last_of_level7 = Record(Imprint{}).index();
-  if (const auto* grant = std::get_if<Grant>(&record); grant && grant->token.is_limited())
-    return kLevel8;
-  if (record.index() <= last_of_level6) return kLevel6;
-  return record.index() <= last_of_level7 ? kLevel7 : kLevel8;
+  const auto* grant = std::get_if<Grant>(&record);
+  const bool is_new = record.index() > last_of_level7 || (grant && grant->token.is_limited());
+  return is_new ? kLevel8 : kLevel7;
 }
 
 // A section is the book's name and version, the size of its encoding in eight bytes, and that.
 class SectionWriter {
  public:
-  SectionWriter(uint32_t level, size_t expected_bytes) : level_(level) {
+  SectionWriter(uint32_t level, size_t expected_bytes)
+      : level_(std::clamp(level, kLevel6, kFormat)) {
     writer_.reserve(expected_bytes);
-    writer_.put(format_at(level));
+    writer_.put(level_);
   }
 
   template <Book T>
@@ -80,35 +78,25 @@ State read_sections(wire::Reader& reader) {
     });
     if (!is_known) throw Error(Code::kCorrupt, "this release has no book called {:.40}", name);
   }
+  if (state.roster.protocol() < kLevel6) state.findings.restore_old();
   return state;
 }
 
 }  // namespace
 
 Bytes encode_record(const Record& record, uint32_t level) {
+  const uint32_t format = std::clamp(level, kLevel7, kFormat);
+  if (format < level_of(record))
+    throw Error(Code::kUnavailable, "this needs every node to be upgraded first");
   wire::Writer writer;
-  if (level >= level_of(record)) {
-    writer.put(format_at(level));
-    writer.put(record);
-    return writer.take();
-  }
-  const std::optional<format5::Record> old = to_format5(record);
-  if (!old) throw Error(Code::kUnavailable, "this needs every node to be upgraded first");
-  writer.put(5U);
-  writer.put(*old);
+  writer.put(format);
+  writer.put(record);
   return writer.take();
 }
 
 Bytes encode_snapshot(const State& state) { return begin_snapshot(state, 0)(); }
 
 std::function<Bytes()> begin_snapshot(const State& state, size_t expected_bytes) {
-  if (state.roster.protocol() < kLevel6) {
-    wire::Writer writer;
-    writer.reserve(expected_bytes);
-    writer.put(5U);
-    writer.put(to_format5(state));
-    return [writer = std::move(writer)]() mutable { return writer.take(); };
-  }
   SectionWriter sections(state.roster.protocol(), expected_bytes);
   boost::pfr::for_each_field(state, [&]<Book T>(const T& book) {
     if constexpr (!std::is_same_v<T, CursorBook>) sections.add(book);

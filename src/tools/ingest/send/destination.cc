@@ -19,15 +19,6 @@ constexpr Duration kRetryPause = 200ms;
 constexpr Duration kQuickPatience = 1s;
 constexpr size_t kNamedRows = 3;
 
-// A node of release 0.5.0 knows no such path.
-json::value get_once(client::Cluster& cluster, std::string_view target, Duration patience) try {
-  return cluster.get_json(target, patience);
-} catch (const Error& error) {
-  if (error.code() != Code::kNotFound || !target.starts_with("/v1/cursors")) throw;
-  std::this_thread::sleep_for(kRetryPause);
-  throw Error(Code::kUnavailable, "the cluster keeps no cursors until all its nodes are upgraded");
-}
-
 // Returns where the next page begins, or empty.
 std::string read_page(const json::value& document, Slots& into) try {
   for (const json::value& slot : document.at("cursors").as_array()) {
@@ -80,7 +71,7 @@ class ToCluster final : public Destination {
 
   std::optional<std::string> quick_epoch() override try {
     Slots slots;
-    read_page(get_once(cluster_, kNoCursors, kQuickPatience), slots);
+    read_page(cluster_.get_json(kNoCursors, kQuickPatience), slots);
     return slots.epoch;
   } catch (const Error&) {
     return {};
@@ -171,7 +162,7 @@ class ToCluster final : public Destination {
     const Time deadline = std::chrono::steady_clock::now() + settings_.patience;
     for (Duration left = settings_.patience;;) {
       try {
-        return get_once(cluster_, target, std::min(left, settings_.round));
+        return cluster_.get_json(target, std::min(left, settings_.round));
       } catch (const Error& error) {
         left = deadline - std::chrono::steady_clock::now();
         const bool may_pass = error.code() == Code::kUnavailable || error.code() == Code::kBusy;
@@ -195,10 +186,6 @@ uint64_t count_unsure(const flows::Schema& schema, const tensor::Entries& entrie
 
 std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, ClusterSettings settings) {
   return std::make_unique<ToCluster>(cluster, std::move(settings));
-}
-
-void require_cursors(client::Cluster& cluster, Duration patience) {
-  get_once(cluster, kNoCursors, patience);
 }
 
 }  // namespace tidecp::ingest

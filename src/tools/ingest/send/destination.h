@@ -98,7 +98,4 @@ struct ClusterSettings {
 // Borrows `cluster`.
 std::unique_ptr<Destination> to_cluster(client::Cluster& cluster, ClusterSettings settings);
 
-// Throws kUnavailable unless the cluster answers within `patience`, and keeps cursors.
-void require_cursors(client::Cluster& cluster, Duration patience);
-
 }  // namespace tidecp::ingest
