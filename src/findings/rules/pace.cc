@@ -29,10 +29,17 @@ double bits_of_period(std::span<const Beat> beats, uint64_t bin_seconds) {
   return std::max((count - 1) * bits_of_ratio(variance / (mean * (mean - 1))), 0.0);
 }
 
+// The number if the condition holds, and else zero. A product would be compiled to a branch.
+double only_if(bool condition, double number) {
+  return std::bit_cast<double>(std::bit_cast<uint64_t>(number) & -uint64_t{condition});
+}
+
 // Few counts are each compared with all, eight at a time, which takes no branch.
 double median_of(std::span<const Beat> beats) {
   constexpr size_t kFew = 32;
   constexpr size_t kLanes = 8;
+  using Counts [[gnu::vector_size(kLanes * sizeof(float))]] = float;
+  using Ranks [[gnu::vector_size(kLanes * sizeof(int32_t))]] = int32_t;
   const size_t middle = beats.size() / 2;
   if (beats.size() > kFew) {
     std::vector<double> counts(beats.size());
@@ -40,22 +47,21 @@ double median_of(std::span<const Beat> beats) {
     std::ranges::nth_element(counts, counts.begin() + static_cast<ptrdiff_t>(middle));
     return counts[middle];
   }
-  double median = 0;
+  int64_t median = 0;  // The bits of positive numbers are in their order.
   for (size_t first = 0; first < beats.size(); first += kLanes) {
     const auto count_at = [&](size_t lane) {
       return beats[std::min(first + lane, beats.size() - 1)].flows;
     };
-    std::array<float, kLanes> counts;
+    Counts counts{};
     for (size_t lane = 0; lane < kLanes; ++lane) counts[lane] = static_cast<float>(count_at(lane));
-    std::array<int32_t, kLanes> below{};
-    for (const Beat& beat : beats) {
-      for (size_t lane = 0; lane < kLanes; ++lane)
-        below[lane] += static_cast<float>(beat.flows) < counts[lane];
-    }
+    Ranks below{};
+#pragma clang loop unroll(disable)
+    for (const Beat& beat : beats) below -= static_cast<float>(beat.flows) < counts;
+    const Ranks is_low = below <= static_cast<int32_t>(middle);
     for (size_t lane = 0; lane < kLanes; ++lane)
-      median = std::max(median, count_at(lane) * (below[lane] <= static_cast<int32_t>(middle)));
+      median = std::max(median, std::bit_cast<int64_t>(count_at(lane)) & is_low[lane]);
   }
-  return median;
+  return std::bit_cast<double>(median);
 }
 
 double tolerance_of(double level, bool is_unbroken) {
@@ -65,16 +71,17 @@ double tolerance_of(double level, bool is_unbroken) {
 // Nothing if the counts keep no pace, with however few flows.
 std::optional<Timer> pace_of(std::span<const Beat> beats, bool is_unbroken) {
   Caller caller{.first_bin = beats.front().bin, .last_bin = beats.back().bin};
-  for (const Beat& beat : beats) caller.flows += beat.flows;
   const double level = median_of(beats);
   const double tolerance = tolerance_of(level, is_unbroken);
   // The last bin may still be filling.
   const size_t judged = beats.size() - (beats.back().flows < level - tolerance ? 1 : 0);
   double distance = 0;
   double squares = 0;
+#pragma clang loop unroll(disable)
   for (const Beat& beat : beats) {
     const bool is_near = std::abs(beat.flows - level) <= tolerance;
-    const double off = std::abs(beat.flows - level) * is_near;
+    const double off = only_if(is_near, std::abs(beat.flows - level));
+    caller.flows += beat.flows;
     caller.steady_bins += is_near;
     distance += off;
     squares += off * off;
@@ -85,8 +92,8 @@ std::optional<Timer> pace_of(std::span<const Beat> beats, bool is_unbroken) {
   caller.wobble = static_cast<float>(distance / near / level);
   // A timer starts and stops in the middle of a bin, so to fall short there is no variance.
   for (const Beat& end : {beats.front(), beats.back()}) {
-    if (const double short_by = level - end.flows; short_by > 0 && short_by <= tolerance)
-      squares -= short_by * short_by;
+    const double short_by = level - end.flows;
+    squares -= only_if((int{short_by > 0} & int{short_by <= tolerance}) != 0, short_by * short_by);
   }
   const double bits = (near - 1) * bits_of_counts(level, squares / near) -
                       kPolicy.bits_of_stray_bin * (static_cast<double>(judged) - near);

@@ -21,37 +21,54 @@ std::optional<Timer> caller_of(const Bundle& bundle, const Fibre& fibre, const T
   return timer;
 }
 
-inline bool is_hopeless(const Fibre& fibre, uint64_t newest_bin, uint64_t bin_seconds) {
+bool CallerCounter::is_hopeless(const Fibre& fibre) const {
   const auto bins = static_cast<int64_t>(fibre.beats.size());
-  const auto age = static_cast<int64_t>(newest_bin - fibre.beats.front().bin);
+  const auto age = static_cast<int64_t>(newest_bin_ - fibre.beats.front().bin);
   return (int{bins > kPolicy.steady_bins} & int{fibre.flows >= kPolicy.steady_flows}) |
-         int{bins * static_cast<int64_t>(bin_seconds) < kPolicy.steady_share * age};
+         int{bins * static_cast<int64_t>(bin_seconds_) < kPolicy.steady_share * age};
 }
 
-// Threads that race may lose a stranger, which is much cheaper than to prevent it.
+// Threads that race may lose a stranger, which is much cheaper than to prevent it. Nor do they all
+// keep writing to the counts of popular hosts: those need no more one-off callers.
+inline void CallerCounter::count_stranger(const Fibre& fibre, bool counts, uint16_t& elsewhere) {
+  constexpr uint16_t kEnoughOneOffs = 1024;
+  uint16_t& own = hosts_[fibre.host].hopeless;
+  const uint16_t before = std::atomic_ref(own).load(memory_order_relaxed);
+  const int has_room = int{before < (fibre.beats.size() > 1 ? UINT16_MAX : kEnoughOneOffs)};
+  const int is_due = int{counts} & has_room & int{is_hopeless(fibre)};
+  std::atomic_ref(*(__builtin_unpredictable(is_due != 0) ? &own : &elsewhere))
+      .store(before + 1, memory_order_relaxed);
+}
+
 std::span<const Neighbourhood> CallerCounter::Intake::add(const Bundle& bundle) {
   constexpr size_t kFibresAhead = 16;
   const std::span fibres = bundle.fibres;
-  Host* const hosts = counter_.hosts_.data();
-  near_.resize(fibres.size());
+  const Host* const hosts = counter_.hosts_.data();
   const uint64_t bin_seconds = counter_.bin_seconds_;
-  const uint64_t newest_bin = counter_.newest_bin_;
-  for (size_t i = 0; i < fibres.size(); ++i) {
+  near_.resize(fibres.size());
+  paced_.resize(fibres.size());
+  size_t paced = 0;
+  uint16_t elsewhere = 0;
+  for (uint32_t i = 0; i < fibres.size(); ++i) {
     __builtin_prefetch(&hosts[fibres[std::min(i + kFibresAhead, fibres.size() - 1)].host]);
+    const bool may_be_steady = may_be_timer(fibres[i], bin_seconds);
+    near_[i] = hosts[fibres[i].host].near;
+    paced_[paced] = i;
+    paced += int{may_be_steady};
+    counter_.count_stranger(fibres[i], !may_be_steady && !is_recount_, elsewhere);
+  }
+  for (const uint32_t i : std::span(paced_).first(paced)) {
     const Fibre& fibre = fibres[i];
-    near_[i] = hosts[fibre.host].near;
-    if (const std::optional<Timer> timer = timer_of(fibre, bin_seconds)) {
-      ++steady_[fibre.host];
-      if (timer->bits >= kPolicy.sure_bits &&
-          std::atomic_ref(counter_.sure_count_)++ < counter_.most_sure_) {
-        sure_.values[bundle.host_of(fibre)].by_port[bundle.port_of(fibre)].push_back(
-            *caller_of(bundle, fibre, reader_.terms, 0));
-      }
-    } else if (!is_recount_) {
-      const std::atomic_ref count(hosts[fibre.host].hopeless);
-      const uint16_t before = count.load(memory_order_relaxed);
-      const bool counts = findings::is_hopeless(fibre, newest_bin, bin_seconds);
-      count.store(before + (int{counts} & int{before < UINT16_MAX}), memory_order_relaxed);
+    const std::optional<Timer> timer = timer_of(fibre.beats, bin_seconds);
+    if (!timer) {
+      counter_.count_stranger(fibre, !is_recount_, elsewhere);
+      continue;
+    }
+    ++steady_[fibre.host];
+    if (timer->bits >= kPolicy.sure_bits &&
+        std::atomic_ref(counter_.sure_count_)++ < counter_.most_sure_) {
+      sure_.values[bundle.host_of(fibre)].by_port[bundle.port_of(fibre)].push_back(
+          *caller_of(bundle, fibre, reader_.terms, 0));
     }
   }
   if (site_of(bundle.source) == 0) return near_;
@@ -102,10 +119,6 @@ void CallerCounter::forget(Key source, std::span<const Key> destinations) {
     if (const auto it = sure_.values.find(destination); it != sure_.values.end())
       forget(Networks::of({{source, source}}), it->second);
   }
-}
-
-bool CallerCounter::is_hopeless(const Fibre& fibre) const {
-  return findings::is_hopeless(fibre, newest_bin_, bin_seconds_);
 }
 
 void CallerCounter::Estimate::add(const Estimate& other) {

@@ -35,7 +35,8 @@ class CallerCounter {
     bool is_recount_;
     absl::flat_hash_map<tensor::Index, uint32_t> steady_;
     ByHost<Flocks> sure_;
-    std::vector<Neighbourhood> near_;
+    tensor::Buffer<Neighbourhood> near_;
+    tensor::Buffer<uint32_t> paced_;  // The fibres that may be steady.
   };
 
   // Call it before all else in a survey. It forgets all if the labels have other indexes.
@@ -79,6 +80,7 @@ class CallerCounter {
   };
   static_assert(sizeof(Host) == sizeof(uint32_t));
 
+  void count_stranger(const Fibre& fibre, bool counts, uint16_t& elsewhere);
   void forget(const Networks& sources, Flocks& flocks);
 
   tensor::Labels destinations_;

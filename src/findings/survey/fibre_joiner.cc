@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/secret_seed.h"
+#include "findings/rules/pace.h"
 #include "flows/schema.h"
 
 namespace tidecp::findings {
@@ -12,6 +14,7 @@ using flows::kDst, flows::kHour, flows::kPort, flows::kSrc;
 // A larger source is divided by a hash of the destination.
 constexpr size_t kBundleCells = size_t{1} << 14;
 
+constexpr int kSlotBitsBeyondCells = 1;
 constexpr uint64_t kOddNumber = 0x9e3779b97f4a7c15;
 
 // Puts the beats in order, and leaves the last count of each bin, unless that is zero.
@@ -35,82 +38,125 @@ std::span<Beat> tidied(std::span<Beat> beats) {
 
 }  // namespace
 
-void FibreJoiner::add(const tensor::Table& table, size_t first, size_t end) {
+void FibreJoiner::Cells::resize(size_t size) {
+  keys.resize(size);
+  beats.resize(size);
+}
+
+void FibreJoiner::Cells::gather(const Cells& from, std::span<const uint32_t> rows) {
+  resize(rows.size());
+  tensor::gather(from.keys.data(), rows, keys.data());
+  tensor::gather(from.beats.data(), rows, beats.data());
+}
+
+void FibreJoiner::add(const tensor::Streak& streak) {
   const size_t held = cells_.size();
-  const tensor::Index source = table.index[kSrc][first];
-  if (streaks_.empty() || streaks_.back().source != source) streaks_.push_back({source, held});
-  streaks_.back().end = held + end - first;
-  cells_.resize(streaks_.back().end);
+  const size_t size = streak.end - streak.first;
+  if (sources_.empty() || sources_.back().first != streak.source)
+    sources_.emplace_back(streak.source, held);
+  cells_.resize(held + size);
 
-  const tensor::Index* const hosts = table.index[kDst].data();
-  const tensor::Index* const ports = table.index[kPort].data();
-  const tensor::Index* const bins = table.index[kHour].data();
-  const double* const counts = table.after.data();
-  tensor::Index bin = bins[first];
-  uint64_t start = labels_[kHour][bin].low;
-  for (Cell* cell = &cells_[held]; first < end; ++first) {
-    if (bins[first] != bin) start = labels_[kHour][bin = bins[first]].low;
-    *cell++ = {uint64_t{hosts[first]} << 32 | ports[first], {start, counts[first]}};
+  const tensor::Index* const hosts = &streak.table.index[kDst][streak.first];
+  const tensor::Index* const ports = &streak.table.index[kPort][streak.first];
+  const double* const counts = &streak.table.after[streak.first];
+  uint64_t* const keys = &cells_.keys[held];
+  Beat* const beats = &cells_.beats[held];
+  for (size_t i = 0; i < size; ++i) keys[i] = uint64_t{hosts[i]} << 32 | ports[i];
+  if (streak.time) {
+    const uint64_t bin = labels_[kHour][*streak.time].low;
+    for (size_t i = 0; i < size; ++i) beats[i] = {bin, counts[i]};
+  } else {
+    const tensor::Index* const bins = &streak.table.index[kHour][streak.first];
+    for (size_t i = 0; i < size; ++i) beats[i] = {labels_[kHour][bins[i]].low, counts[i]};
   }
 }
 
-// An empty slot names fibre 0, which is given the key that is sought. So only a collision branches.
-void FibreJoiner::number_fibres(std::span<const Cell> cells) {
-  const int bits = std::bit_width(cells.size()) + 2;
-  slots_.assign(size_t{1} << bits, 0);
-  fibre_of_cell_.resize(cells.size());
-  keys_.resize(cells.size() + 1);
-  ends_.assign(cells.size() + 1, 0);
+// Sets `first_of_` to the first cell that has each one's key. All cells write their slots, and then
+// all read them, so that none waits for another and no branch is left to chance. Those that find
+// another key try again with another hash.
+void FibreJoiner::find_firsts(std::span<const uint64_t> keys) {
   uint32_t* const slots = slots_.data();
-  uint64_t* const keys = keys_.data();
-  const size_t mask = slots_.size() - 1;
-  uint32_t next = 1;
-  for (size_t i = 0; i < cells.size(); ++i) {
-    const uint64_t key = keys[0] = keys[next] = cells[i].fibre;
-    if (by_host_ != nullptr) __builtin_prefetch(by_host_ + (key >> 32), 0, 2);
-    size_t slot = (key ^ key >> 17) * kOddNumber >> (64 - bits);
-    while (keys[slots[slot]] != key) slot = (slot + 1) & mask;
-    const uint32_t is_new = slots[slot] == 0;
-    const uint32_t fibre = slots[slot] |= next & -is_new;
-    next += is_new;
-    fibre_of_cell_[i] = fibre;
-    ++ends_[fibre];
+  uint32_t* const slot_of = slot_of_.data();
+  uint32_t* const first_of = first_of_.data();
+  uint32_t* const open = listed_.data();
+  std::iota(open, open + keys.size(), 0);
+  uint64_t factor = secret_seed();
+  for (size_t left = keys.size(); left > 0;) {
+    const int shift = 64 - kSlotBitsBeyondCells - std::bit_width(left);
+    factor = mix(factor + kOddNumber) | 1;
+    for (size_t i = left; i-- > 0;) slots[slot_of[i] = keys[open[i]] * factor >> shift] = open[i];
+    for (size_t i = 0, size = std::exchange(left, 0); i < size; ++i) {
+      const uint32_t cell = open[left] = open[i];
+      const uint32_t first = first_of[cell] = slots[slot_of[i]];
+      left += keys[first] != keys[cell];
+    }
   }
-  keys_.resize(next);
 }
 
-std::span<const Fibre> FibreJoiner::join(std::span<const Cell> cells) {
-  number_fibres(cells);
-  std::exclusive_scan(ends_.begin(), ends_.begin() + std::ssize(keys_), ends_.begin(), 0U);
-  beats_.resize(cells.size());
-  for (size_t i = 0; i < cells.size(); ++i) beats_[ends_[fibre_of_cell_[i]]++] = cells[i].beat;
-
-  fibres_.resize(std::max(fibres_.size(), keys_.size()));
-  size_t size = 0;
-  for (size_t fibre = 1; fibre < keys_.size(); ++fibre) {
-    std::span beats(&beats_[ends_[fibre - 1]], ends_[fibre] - ends_[fibre - 1]);
-    double flows = beats[0].flows;
-    bool is_tidy = flows != 0;
-    for (size_t i = 1; i < beats.size(); ++i) {
-      flows += beats[i].flows;
-      is_tidy &= beats[i].bin > beats[i - 1].bin && beats[i].flows != 0;
-    }
-    if (!is_tidy) {
-      beats = tidied(beats);
-      flows = 0;
-      for (const Beat& beat : beats) flows += beat.flows;
-    }
-    const auto port = static_cast<tensor::Index>(keys_[fibre]);
-    fibres_[size] = {static_cast<tensor::Index>(keys_[fibre] >> 32), port, beats, flows};
-    size += int{!beats.empty()} & int{!unsure_ports_.contains(port)};
+std::span<const Fibre> FibreJoiner::join(const Cells& cells) {
+  const size_t size = cells.size();
+  if (beats_.size() <= size) {
+    const size_t room = std::bit_ceil(size + 1);
+    slots_.resize(room << kSlotBitsBeyondCells);
+    for (auto* it : {&slot_of_, &first_of_, &tally_, &listed_}) it->resize(room);
+    beats_.resize(room, Beat());
+    fibres_.resize(room);
   }
-  return std::span(fibres_).first(size);
+  const uint64_t* const keys = cells.keys.data();
+  find_firsts(cells.keys);
+
+  // A fibre's first cell tallies its beats, and then has the fibre's place.
+  const uint32_t* const first_of = first_of_.data();
+  uint32_t* const tally = tally_.data();
+  uint32_t* const listed = listed_.data();
+  size_t count = 0;
+  std::fill_n(tally, size, 0);
+  for (uint32_t i = 0; i < size; ++i) {
+    ++tally[first_of[i]];
+    listed[count] = i;
+    count += first_of[i] == i;
+  }
+  Fibre* const fibres = fibres_.data();
+  bool has_unsure = false;
+  const Beat* next = &beats_[1];
+  for (uint32_t i = 0; i < count; ++i) {
+    const auto host = static_cast<tensor::Index>(keys[listed[i]] >> 32);
+    const auto port = static_cast<tensor::Index>(keys[listed[i]]);
+    if (by_host_ != nullptr) __builtin_prefetch(by_host_ + host, 0, 2);
+    has_unsure |= unsure_ports_.contains(port);
+    fibres[i] = {host, port, {next, 0}};
+    next += std::exchange(tally[listed[i]], i);
+  }
+
+  const auto own = [&](const Beat* it) { return &beats_[it - beats_.data()]; };
+  size_t untidy = 0;
+  for (size_t i = 0; i < size; ++i) {
+    const Beat beat = cells.beats[i];
+    Fibre& fibre = fibres[listed[untidy] = tally[first_of[i]]];
+    const size_t earlier = fibre.beats.size();
+    Beat* const end = own(fibre.beats.data() + earlier);
+    untidy += (int{earlier > 0} & int{end[-1].bin >= beat.bin}) | int{beat.flows == 0};
+    *end = beat;
+    fibre.beats = {fibre.beats.data(), earlier + 1};
+    fibre.flows += beat.flows;
+  }
+  std::sort(listed, listed + untidy);
+  bool has_empty = false;
+  for (const uint32_t i : std::span(listed, std::unique(listed, listed + untidy))) {
+    fibres[i].beats = tidied({own(fibres[i].beats.data()), fibres[i].beats.size()});
+    fibres[i].flows = flows_of(fibres[i].beats);
+    has_empty |= fibres[i].beats.empty();
+  }
+  if (!has_unsure && !has_empty) return {fibres, count};
+  return {fibres, std::remove_if(fibres, fibres + count, [&](const Fibre& it) {
+            return it.beats.empty() || unsure_ports_.contains(it.port);
+          })};
 }
 
-void FibreJoiner::give(tensor::Index source, std::span<const Cell> cells, Range range,
+void FibreJoiner::give(tensor::Index source, const Cells& cells, Range range,
                        BundleVisitor visitor) {
   Bundle bundle{labels_, labels_[kSrc][source], source};
-  const auto offer = [&](std::span<const Cell> some) {
+  const auto offer = [&](const Cells& some) {
     bundle.fibres = join(some);
     bundle.cells = some.size();
     if (!bundle.fibres.empty()) visitor(bundle);
@@ -122,26 +168,31 @@ void FibreJoiner::give(tensor::Index source, std::span<const Cell> cells, Range 
   const size_t count = cells.size() / kBundleCells;
   tensor::Buffer<uint32_t> bundle_of(cells.size());
   for (size_t i = 0; i < cells.size(); ++i)
-    bundle_of[i] = ((cells[i].fibre >> 32) * kOddNumber >> 32) * count >> 32;
+    bundle_of[i] = ((cells.keys[i] >> 32) * kOddNumber >> 32) * count >> 32;
   const tensor::Groups groups(bundle_of, count);
   for (size_t i = 0; i < count; ++i) {
-    chosen_.resize(groups[i].size());
-    tensor::gather(cells.data(), groups[i], chosen_.data());
+    chosen_.gather(cells, groups[i]);
     offer(chosen_);
   }
 }
 
 void FibreJoiner::finish(Range range, BundleVisitor visitor) {
-  if (streaks_.size() == 1) {
-    give(streaks_[0].source, cells_, range, visitor);
+  if (sources_.size() == 1) {
+    give(sources_[0].first, cells_, range, visitor);
   } else {
-    std::map<tensor::Index, tensor::Buffer<Cell>> by_source;
-    for (const auto [source, first, end] : streaks_)
-      by_source[source].insert(by_source[source].end(), cells_.data() + first, cells_.data() + end);
-    for (const auto& [source, cells] : by_source) give(source, cells, range, visitor);
+    std::map<tensor::Index, std::vector<uint32_t>> by_source;
+    for (size_t i = 0; i < sources_.size(); ++i) {
+      const size_t end = i + 1 < sources_.size() ? sources_[i + 1].second : cells_.size();
+      for (uint32_t row = sources_[i].second; row < end; ++row)
+        by_source[sources_[i].first].push_back(row);
+    }
+    for (Cells own; const auto& [source, rows] : by_source) {
+      own.gather(cells_, rows);
+      give(source, own, range, visitor);
+    }
   }
-  cells_.clear();
-  streaks_.clear();
+  cells_.resize(0);
+  sources_.clear();
 }
 
 }  // namespace tidecp::findings

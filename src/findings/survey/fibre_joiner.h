@@ -3,8 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "findings/rules/fibres.h"
-#include "tensor/columns/table.h"
-#include "tensor/labels/label_set.h"
+#include "tensor/cells/walk.h"
 
 namespace tidecp::findings {
 
@@ -21,40 +20,41 @@ class FibreJoiner {
               const uint32_t* by_host = nullptr)
       : labels_(labels), unsure_ports_(unsure_ports), by_host_(by_host) {}
 
-  // The rows have one source. Of a cell that comes again, the last count holds.
-  void add(const tensor::Table& table, size_t first, size_t end);
+  // Of a cell that comes again, the last count holds.
+  void add(const tensor::Streak& streak);
 
   // Gives the fibres of the cells since the last call, which are all that their sources have in
   // this range.
   void finish(Range range, BundleVisitor visitor);
 
  private:
-  struct Cell {
-    uint64_t fibre;  // The indexes of its destination and its port.
-    Beat beat;
-  };
-  struct Streak {
-    tensor::Index source;
-    size_t first;
-    size_t end;
+  struct Cells {
+    tensor::Buffer<uint64_t> keys;  // The indexes of each one's destination and port.
+    tensor::Buffer<Beat> beats;
+
+    size_t size() const { return keys.size(); }
+    void resize(size_t size);
+    void gather(const Cells& from, std::span<const uint32_t> rows);
   };
 
-  void give(tensor::Index source, std::span<const Cell> cells, Range range, BundleVisitor visitor);
-  void number_fibres(std::span<const Cell> cells);
-  std::span<const Fibre> join(std::span<const Cell> cells);
+  void give(tensor::Index source, const Cells& cells, Range range, BundleVisitor visitor);
+  void find_firsts(std::span<const uint64_t> keys);
+  std::span<const Fibre> join(const Cells& cells);
 
   std::span<const tensor::Labels> labels_;
   const tensor::LabelSet& unsure_ports_;
   const uint32_t* by_host_;
-  tensor::Buffer<Cell> cells_;
-  std::vector<Streak> streaks_;  // Of `cells_`. Nearly always there is one.
+  Cells cells_;
+  // Each source of `cells_`, with its first row. Nearly always there is one.
+  std::vector<std::pair<tensor::Index, uint32_t>> sources_;
 
-  // Room for one bundle. Its fibres are numbered from 1.
-  tensor::Buffer<Cell> chosen_;
+  // Room for one bundle.
+  Cells chosen_;
   tensor::Buffer<uint32_t> slots_;
-  tensor::Buffer<uint32_t> fibre_of_cell_;
-  tensor::Buffer<uint64_t> keys_;
-  tensor::Buffer<uint32_t> ends_;  // Of each fibre's beats.
+  tensor::Buffer<uint32_t> slot_of_;  // These go by cell.
+  tensor::Buffer<uint32_t> first_of_;
+  tensor::Buffer<uint32_t> tally_;
+  tensor::Buffer<uint32_t> listed_;  // Some cells.
   tensor::Buffer<Beat> beats_;
   std::vector<Fibre> fibres_;
 };

@@ -91,9 +91,8 @@ tensor::LabelSet FibreReader::set_of(int mode, std::span<const Key> keys) const 
 void FibreReader::read_piece(const Tile& piece, tensor::Selection selection, FibreJoiner& joiner,
                              BundleVisitor visitor) const {
   const Networks& good = terms.known_good.hosts();
-  const auto add = [&](const tensor::Table& table, size_t first, size_t end) {
-    if (good.empty() || !good.contains(labels[kSrc][table.index[kSrc][first]]))
-      joiner.add(table, first, end);
+  const auto add = [&](const tensor::Streak& it) {
+    if (good.empty() || !good.contains(labels[kSrc][it.source])) joiner.add(it);
   };
   tensor::walk_unsorted(piece, labels[kSrc], selection, add,
                         [&] { joiner.finish(piece.range, visitor); });

@@ -166,8 +166,25 @@ std::vector<Neighbourhood> neighbourhoods_of(const Bundle& bundle) {
   return near;
 }
 
+// Gives each of the fibres' ports a place in `counts_`. No step waits for the one before.
+void Outliner::place_ports(std::span<const Fibre> fibres) {
+  uint32_t* const places = place_of_port_.data();
+  for (uint32_t i = fibres.size(); i-- > 0;) places[fibres[i].port] = i;
+  distinct_.resize(fibres.size());
+  tensor::Index* const distinct = distinct_.data();
+  size_t size = 0;
+  for (uint32_t i = 0; i < fibres.size(); ++i) {
+    const tensor::Index port = distinct[size] = fibres[i].port;
+    size += places[port] == i;
+  }
+  counts_.resize(std::max(counts_.size(), size + 1));
+  for (uint32_t i = 0; i < size; ++i) counts_[places[distinct[i]] = i + 1] = {distinct[i]};
+  ports_ = size;
+}
+
 // Fills `counts_`, and returns a bound on the fibres of a host. A full counter stands for all.
 uint32_t Outliner::count(std::span<const Fibre> fibres, std::span<const Neighbourhood> near) {
+  place_ports(fibres);
   const int bits = std::max<int>(std::bit_width(fibres.size()) + 1, 9);
   widths_.assign(size_t{2} << bits, 0);
   uint16_t* const of_hosts = widths_.data();
@@ -176,24 +193,18 @@ uint32_t Outliner::count(std::span<const Fibre> fibres, std::span<const Neighbou
     uint16_t& width = widths[key * kOddNumber >> (64 - bits)];
     return width == UINT16_MAX ? UINT32_MAX : ++width;
   };
-  counts_.resize(std::max(counts_.size(), std::min(fibres.size(), place_of_port_.size()) + 2));
   Count* const counts = counts_.data();
-  uint32_t* const places = place_of_port_.data();
-  uint32_t next = 1;
+  const uint32_t* const places = place_of_port_.data();
   uint32_t widest = 0;
+  for (const Fibre& fibre : fibres) widest = std::max(widest, raise(of_hosts, fibre.host));
+  for (const Fibre& fibre : fibres) ++counts[places[fibre.port]].by_flows[weight_of(fibre)];
   for (size_t i = 0; i < fibres.size(); ++i) {
-    const Fibre& fibre = fibres[i];
-    counts[next] = {fibre.port};
-    const uint32_t is_new = places[fibre.port] == 0;
-    const uint32_t place = places[fibre.port] |= next & -is_new;
-    next += is_new;
-    Count& count = counts[place];
-    ++count.fibres;
-    ++count.by_flows[weight_of(fibre)];
-    count.widest = std::max(count.widest, raise(of_networks, place << 8 | near[i].region));
-    widest = std::max(widest, raise(of_hosts, fibre.host));
+    const uint32_t place = places[fibres[i].port];
+    const uint32_t width = raise(of_networks, place << 8 | near[i].region);
+    counts[place].widest = std::max(counts[place].widest, width);
   }
-  ports_ = next - 1;
+  for (Count& it : std::span(counts + 1, ports_))
+    it.fibres = std::reduce(it.by_flows.begin(), it.by_flows.end());
   return widest;
 }
 

@@ -111,6 +111,7 @@ class Outliner {
     Outline::Port* voting = nullptr;
   };
 
+  void place_ports(std::span<const Fibre> fibres);
   uint32_t count(std::span<const Fibre> fibres, std::span<const Neighbourhood> near);
   uint64_t add(uint64_t site, const Bundle& bundle, std::span<const Neighbourhood> near,
                Draft& draft);
@@ -120,7 +121,8 @@ class Outliner {
   std::vector<uint32_t> place_of_port_;  // In `counts_`, from 1. All are zero between calls.
   std::vector<Count> counts_;
   size_t ports_ = 0;  // Of those, that are in use.
-  std::vector<uint16_t> widths_;
+  tensor::Buffer<tensor::Index> distinct_;
+  tensor::Buffer<uint16_t> widths_;
 };
 
 }  // namespace tidecp::findings

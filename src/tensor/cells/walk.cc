@@ -4,7 +4,6 @@
 
 #include "tensor/cells/stretch.h"
 #include "tensor/kernels/block_kernels.h"
-#include "tensor/labels/renumbering.h"
 #include "tensor/runs/merge.h"
 #include "tensor/runs/run_builder.h"
 
@@ -17,9 +16,10 @@ constexpr Position kAfterAllSlices = ~Position{0};
 // A batch of this many cells stays in the processor's own cache.
 constexpr size_t kBatchCells = 4096;
 
+constexpr size_t kBlocksAtOnce = 64;
+
 // Most blocks are left after a look at one column.
 void append_selected(const Run& run, size_t number, Selection selection, Table& table) {
-  if (selection.labels == nullptr) return run.append_blocks(number, number + 1, table);
   Block block;
   block.size = run.block_size(number);
   run.read_ahead(number);
@@ -43,22 +43,128 @@ Runs selected(Runs runs, Selection selection) {
   return runs;
 }
 
+// The selected cells of one page at a time, as the table of Streaks. It borrows its arguments.
+class PageReader {
+ public:
+  struct Source {
+    Position slice;
+    Index index;
+    uint32_t first;  // Its rows.
+    uint32_t end;
+  };
+
+  // `is_numbered` says that the selection's labels are the file's numbers.
+  PageReader(const Extent& extent, Selection selection, bool is_numbered)
+      : extent_(extent),
+        binding_(extent.binding()),
+        selection_(selection),
+        is_numbered_(is_numbered),
+        cells_(extent.kind().modes) {
+    if (const std::span times = binding_.indexes(cells_.modes - 1); times.size() == 1)
+      time_ = times.front();
+  }
+
+  PageReader(const Extent& extent, Index source) : PageReader(extent, {}, false) {
+    only_source_ = source;
+  }
+
+  // Replaces `sources` by those of the page, the last slice first.
+  void read(uint32_t page, std::vector<Source>& sources) {
+    cells_.resize(0);
+    sources.clear();
+    extent_.read_numbered({&page, 1}, [&](const Run& run) {
+      for (size_t block = 0; block < run.blocks(); ++block) add_block(run, block, sources);
+    });
+    for (int mode = 1; mode < set_modes(); ++mode)
+      translate(binding_.indexes(mode).data(), cells_.index[mode]);
+    const Labels& keys = binding_.labels()[0];
+    for (Source& it : sources) keys.prefetch(it.index = binding_.indexes(0)[it.index]);
+    for (Source& it : sources) it.slice = row_position(0, keys[it.index]);
+    std::ranges::sort(sources, std::greater(), &Source::slice);
+  }
+
+  Streak streak_of(const Source& it) const {
+    return {cells_, it.first, it.end, it.index, false, time_};
+  }
+
+  void prefetch(const Source& it) const {
+    constexpr uint32_t kMostRows = 128;
+    for (uint32_t row = it.first; row < std::min(it.end, it.first + kMostRows); row += 16) {
+      for (int mode = 1; mode < set_modes(); ++mode) __builtin_prefetch(&cells_.index[mode][row]);
+      __builtin_prefetch(&cells_.after[row]);
+      __builtin_prefetch(cells_.after.data() + row + 8);
+    }
+  }
+
+ private:
+  int set_modes() const { return cells_.modes - int{time_.has_value()}; }
+
+  // Most blocks are left after a look at one column.
+  Marks selected(const Run& run, size_t number) {
+    block_.size = run.block_size(number);
+    Marks marks = Marks::first(block_.size);
+    if (selection_.labels == nullptr && !only_source_) return marks;
+    std::array<Index, kBlockCells>& column = block_.index[selection_.mode];
+    run.decode(number, selection_.mode, column);
+    if (!is_numbered_) binding_.translate(selection_.mode, slice(column, 0, block_.size));
+    marks &= only_source_ ? numbers_like(column, UINT32_MAX, *only_source_)
+                          : cells_in(block_, selection_.mode, selection_.labels->words.data());
+    return marks;
+  }
+
+  // It leaves the file's numbers, whose indexes arrive in the cache during the later blocks.
+  void add_block(const Run& run, size_t number, std::vector<Source>& sources) {
+    const Marks marks = selected(run, number);
+    if (marks.empty()) return;
+    const size_t first = cells_.size();
+    cells_.resize(first + kBlockCells);
+    double* const counts = &cells_.after[first];
+    run.counts(number).second.counts(counts);
+    time_ ? run.decode_modes(number, 0, set_modes(), block_) : run.decode_indexes(number, block_);
+    if (marks != Marks::first(block_.size)) {
+      size_t row = 0;
+      marks.for_each([&](size_t i) { counts[row++] = counts[i]; });
+      sift_block(block_, set_modes(), marks);
+    }
+    for (int mode = 1; mode < set_modes(); ++mode)
+      std::ranges::copy(block_.index[mode], &cells_.index[mode][first]);
+    cells_.resize(first + block_.size);
+    const Index* const seconds = binding_.indexes(1).data();
+    for (const Index it : slice(block_.index[1], 0, block_.size))
+      __builtin_prefetch(seconds + it, 0, 2);
+    for_each_group(slice(block_.index[0], 0, block_.size), [&](size_t start, size_t end) {
+      const Index source = block_.index[0][start];
+      if (sources.empty() || sources.back().index != source) {
+        __builtin_prefetch(&binding_.indexes(0)[source]);
+        sources.push_back({.index = source, .first = static_cast<uint32_t>(first + start)});
+      }
+      sources.back().end = first + end;
+    });
+  }
+
+  const Extent& extent_;
+  const Binding& binding_;
+  const Selection selection_;
+  const bool is_numbered_;
+  std::optional<Index> only_source_;
+  std::optional<Index> time_;
+  Table cells_;
+  Block block_{};
+};
+
 // Gives an extent's cells slice by slice. It borrows the extent.
 class ExtentCursor {
  public:
   ExtentCursor(const Extent& extent, std::vector<uint32_t> pages, Selection selection)
-      : extent_(extent),
+      : file_(*extent.file()),
         pages_(std::move(pages)),
-        selection_(selection),
-        cells_(extent.kind().modes) {
+        reader_(extent, in_terms_of(extent, selection), selection.in_files != nullptr) {
     if (selection.in_files != nullptr) {
-      const Selection::InFile& own = selection.in_files->at(&extent.binding());
-      std::erase_if(pages_,
-                    [&](uint32_t it) { return !std::ranges::binary_search(own.pages, it); });
-      selection_.labels = &own.numbers;
+      const std::vector<uint32_t>& own = selection.in_files->at(&extent.binding()).pages;
+      std::erase_if(pages_, [&](uint32_t it) { return !std::ranges::binary_search(own, it); });
     }
     std::erase_if(pages_, [&](uint32_t page) {
-      const auto [first, last] = extent.file()->page_range(page);
+      const auto [first, last] = file_.page_range(page);
       return (first & kSliceMask) == (last & kSliceMask) && selection.skips(first & kSliceMask);
     });
     refill();
@@ -68,8 +174,9 @@ class ExtentCursor {
 
   // Gives some cells of that slice, and moves on.
   void take(StreakVisitor visitor) {
-    visitor(cells_, sources_.back().first, sources_.back().end);
+    visitor(reader_.streak_of(sources_.back()));
     skip();
+    if (!sources_.empty()) reader_.prefetch(sources_.back());
   }
   void skip() {
     sources_.pop_back();
@@ -79,52 +186,28 @@ class ExtentCursor {
  private:
   static constexpr size_t kPagesAhead = 16;
 
-  struct Source {
-    Position slice;
-    size_t first;  // Its rows of `cells_`.
-    size_t end;
-  };
-
-  void read(uint32_t page) {
-    cells_.resize(0);
-    const auto append = [&](const Run& run) {
-      for (size_t i = 0; i < run.blocks(); ++i) append_selected(run, i, selection_, cells_);
-    };
-    if (selection_.in_files == nullptr && selection_.labels != nullptr)
-      return extent_.read({&page, 1}, append);
-    extent_.read_numbered({&page, 1}, append);
-    for (int mode = 0; mode < cells_.modes; ++mode) {
-      for (size_t first = 0; first < cells_.size(); first += kBlockCells)
-        extent_.binding().translate(mode, tensor::slice(cells_.index[mode], first, kBlockCells));
-    }
+  static Selection in_terms_of(const Extent& extent, Selection selection) {
+    if (selection.in_files != nullptr)
+      selection.labels = &selection.in_files->at(&extent.binding()).numbers;
+    return selection;
   }
 
   void refill() {
     for (; sources_.empty() && next_page_ < pages_.size(); ++next_page_) {
-      if (next_page_ % kPagesAhead == 0) {
-        extent_.file()->read_ahead(tensor::slice(pages_, next_page_, 2 * kPagesAhead));
-      }
-      read(pages_[next_page_]);
-      const Labels& keys = extent_.binding().labels()[0];
-      for_each_streak(std::span(cells_.index[0]), [&](size_t first, size_t end) {
-        keys.prefetch(cells_.index[0][first]);
-        sources_.push_back({0, first, end});
-      });
-      for (Source& it : sources_) it.slice = row_position(0, keys[cells_.index[0][it.first]]);
-      std::ranges::sort(sources_, std::greater(), &Source::slice);
+      if (next_page_ % kPagesAhead == 0)
+        file_.read_ahead(tensor::slice(pages_, next_page_, 2 * kPagesAhead));
+      reader_.read(pages_[next_page_], sources_);
     }
   }
 
-  const Extent& extent_;
+  const CellFile& file_;
   std::vector<uint32_t> pages_;
-  Selection selection_;
   size_t next_page_ = 0;
-  Table cells_;
-  std::vector<Source> sources_;  // Those of `cells_` that are left. The next is the last.
+  PageReader reader_;
+  std::vector<PageReader::Source> sources_;  // Those of the page that are left.
 };
 
 void give_source(const Run& run, Index source, Table& room, StreakVisitor visitor) {
-  constexpr size_t kBlocksAtOnce = 64;
   const Tuple from{source};
   const Tuple end{source + 1};
   if (!run.overlaps(from, end)) return;
@@ -134,7 +217,7 @@ void give_source(const Run& run, Index source, Table& room, StreakVisitor visito
     run.append_blocks(block, std::min(block + kBlocksAtOnce, end_block), room);
     const size_t first = room.lower_bound(from, 0, room.size());
     if (const size_t last = room.lower_bound(end, first, room.size()); first < last)
-      visitor(room, first, last);
+      visitor({room, first, last, source, true});
   }
 }
 
@@ -143,35 +226,67 @@ class RunCursor {
  public:
   RunCursor(const Runs& runs, const Labels& keys, int modes) : pieces_(modes) {
     if (runs.empty()) return;
-    // Each source is searched for in each run, so the small ones are merged. A tight run is older
+    // Each source costs a block of each run, so the small ones are merged. A tight run is older
     // than any that shares a cell with it.
     constexpr size_t kLeastUnmerged = size_t{1} << 16;
     Runs small;
     for (const RunPointer& run : runs) {
       (run->kind().is_tight() && run->size() >= kLeastUnmerged ? runs_ : small).push_back(run);
     }
-    runs_.push_back(merge(small, runs[0]->kind().as(Run::Role::kSealed, 0), count_pieces(small)));
+    runs_.push_back(merge(small, runs[0]->kind().as(Run::Role::kPassing, 0), count_pieces(small)));
     std::erase(runs_, nullptr);
-    const std::vector<Renumbering> named = Renumbering::of(runs_, {&keys, 1});
-    for (const Index source : named[0].named()) {
-      sources_.emplace_back(row_position(0, keys[source]), source);
-    }
-    std::ranges::sort(sources_, std::greater());
+    for (uint32_t run = 0; run < runs_.size(); ++run) list_sources(run, keys);
+    for (Source& it : sources_) it.slice = row_position(0, keys[it.index]);
+    std::ranges::sort(sources_, std::greater(),
+                      [](const Source& it) { return std::tuple(it.slice, it.index, it.run); });
   }
 
-  Position slice() const { return sources_.empty() ? kAfterAllSlices : sources_.back().first; }
+  Position slice() const { return sources_.empty() ? kAfterAllSlices : sources_.back().slice; }
 
-  // Gives the pieces of one source of that slice, and moves on.
+  // Gives the pieces that one run has of one source of that slice, and moves on.
   void take(StreakVisitor visitor) {
-    for (const RunPointer& run : runs_) give_source(*run, sources_.back().second, pieces_, visitor);
+    const Source it = sources_.back();
     skip();
+    if (!sources_.empty()) runs_[sources_.back().run]->prefetch(sources_.back().first / kBlockCells);
+    for (size_t first = it.first; first < it.end;) {
+      const size_t block = first / kBlockCells;
+      const size_t end = std::min(it.end, (block + kBlocksAtOnce) * kBlockCells);
+      pieces_.resize(0);
+      runs_[it.run]->append_blocks(block, divide_up(end, kBlockCells), pieces_);
+      visitor({pieces_, first % kBlockCells, end - block * kBlockCells, it.index, true});
+      first = end;
+    }
   }
   void skip() { sources_.pop_back(); }
 
  private:
+  struct Source {
+    Position slice;
+    Index index;
+    uint32_t run;
+    size_t first;  // Its pieces there.
+    size_t end;
+  };
+
+  void list_sources(uint32_t number, const Labels& keys) {
+    const Run& run = *runs_[number];
+    std::array<Index, kBlockCells> column;
+    for (size_t block = 0; block < run.blocks(); ++block) {
+      run.decode(block, 0, column);
+      const size_t start = block * kBlockCells;
+      for_each_group(tensor::slice(column, 0, run.block_size(block)), [&](size_t first, size_t end) {
+        if (start + first == 0 || sources_.back().index != column[first]) {
+          keys.prefetch(column[first]);
+          sources_.push_back({0, column[first], number, start + first});
+        }
+        sources_.back().end = start + end;
+      });
+    }
+  }
+
   Table pieces_;
   Runs runs_;
-  std::vector<std::pair<Position, Index>> sources_;  // Those that are left. The next is the last.
+  std::vector<Source> sources_;  // Those that are left. The next is the last.
 };
 
 // A batch has few sources. With their ranks in place of their indexes a cell fits the word that the
@@ -228,6 +343,20 @@ void walk_slices(const Runs& runs, const Extents& extents, const Labels& sources
 
 }  // namespace
 
+void Streak::append_to(Table& whole) const {
+  const size_t held = whole.size();
+  whole.resize(held + end - first);
+  const auto put = [&]<class T>(const Buffer<T>& from, Buffer<T>& to, std::optional<T> same) {
+    same ? std::fill_n(&to[held], end - first, *same)
+         : std::copy_n(&from[first], end - first, &to[held]);
+  };
+  put(table.index[0], whole.index[0], std::optional(source));
+  for (int mode = 1; mode < whole.modes; ++mode)
+    put(table.index[mode], whole.index[mode], mode + 1 == whole.modes ? time : std::nullopt);
+  put(table.before, whole.before, has_old_counts ? std::nullopt : std::optional(0.0));
+  put(table.after, whole.after, std::optional<double>());
+}
+
 void walk_by_position(const Runs& runs, const Extents& extents, const Labels& sources,
                       Selection selection, absl::FunctionRef<void(Table&)> visitor,
                       absl::FunctionRef<void()> end_batch) {
@@ -247,9 +376,7 @@ void walk_by_position(const Runs& runs, const Extents& extents, const Labels& so
       end_batch();
     }
   };
-  const auto add = [&](const Table& it, size_t first, size_t end) {
-    batch.table().append(it, first, end);
-  };
+  const auto add = [&](const Streak& it) { it.append_to(batch.table()); };
   walk_slices(runs, extents, sources, selection, add, [&] { give(kBatchCells); });
   give(1);
 }
@@ -263,7 +390,7 @@ void walk_unsorted(const Tile& tile, const Labels& sources, Selection selection,
     for_each_streak(std::span(table.index[0]), [&](size_t first, size_t end) {
       if (std::exchange(source, table.index[0][first]) != table.index[0][first]) end_slice();
       if (selection.skipped.empty() || !selection.skips(row_position(0, sources[*source])))
-        visitor(table, first, end);
+        visitor({table, first, end, *source, true});
     });
   });
   end_slice();
@@ -273,24 +400,15 @@ void walk_source(const Tile& tile, std::span<const Labels> labels, Index source,
                  StreakVisitor visitor) {
   const Range slice = slice_of(labels[0][source]);
   for (const ExtentPointer& it : tile.extents) it->file()->read_ahead(it->pages(slice));
-  Table cells(static_cast<int>(labels.size()));
+  std::vector<PageReader::Source> sources;
   for (const ExtentPointer& extent : by_time(tile.extents)) {
-    const Binding& binding = extent->binding();
-    extent->read_numbered(extent->pages(slice), [&](const Run& page) {
-      cells.resize(0);
-      for (size_t block = 0; block < page.blocks(); ++block) {
-        std::array<Index, kBlockCells> sources{};
-        page.decode(block, 0, sources);
-        binding.translate(0, std::span(sources).first(page.block_size(block)));
-        Marks own = numbers_like(sources, UINT32_MAX, source);
-        own &= Marks::first(page.block_size(block));
-        page.append_marked(block, own, cells);
-      }
-      if (cells.size() == 0) return;
-      for (int mode = 0; mode < cells.modes; ++mode) binding.translate(mode, cells.index[mode]);
-      visitor(cells, 0, cells.size());
-    });
+    PageReader reader(*extent, source);
+    for (const uint32_t page : extent->pages(slice)) {
+      reader.read(page, sources);
+      for (const PageReader::Source& it : sources) visitor(reader.streak_of(it));
+    }
   }
+  Table cells(static_cast<int>(labels.size()));
   for (const RunPointer& run : tile.unsealed_runs()) give_source(*run, source, cells, visitor);
 }
 

@@ -37,10 +37,22 @@ void walk_by_position(const Runs& runs, const Extents& extents, const Labels& so
 void walk(const Tile& tile, const Labels& sources, Selection selection,
           absl::FunctionRef<void(Table&)> visitor);
 
-// These two sort and join nothing. The visitor gets some rows that have one source, and a cell may
-// come several times, its newest count last. end_slice() is called between sources, unless they
-// share a slice, and after the last.
-using StreakVisitor = absl::FunctionRef<void(const Table&, size_t first, size_t end)>;
+// Some adjacent rows of a table, which have one source. Those of a file lack the columns that say
+// the same in every row, so that a page of each file fits the processor's own cache.
+struct Streak {
+  const Table& table;
+  size_t first;
+  size_t end;
+  Index source;               // Mode 0 may be unset.
+  bool has_old_counts;        // Otherwise they are zero, and may be unset.
+  std::optional<Index> time;  // If all rows have this one, the last mode may be unset.
+
+  void append_to(Table& whole) const;
+};
+
+// These two sort and join nothing. A cell may come several times, its newest count last.
+// end_slice() is called between sources, unless they share a slice, and after the last.
+using StreakVisitor = absl::FunctionRef<void(const Streak&)>;
 void walk_unsorted(const Tile& tile, const Labels& sources, Selection selection,
                    StreakVisitor visitor, absl::FunctionRef<void()> end_slice);
 void walk_source(const Tile& tile, std::span<const Labels> labels, Index source,
