@@ -30,7 +30,8 @@ struct Timer {
 // unset.
 std::optional<Timer> timer_of(std::span<const Beat> beats, uint64_t bin_seconds);
 
-// Most fibres are too slight for a look at their counts. A period skips two bins. It takes no branch.
+// Most fibres are too slight for a look at their counts. A period skips two bins. It takes no
+// branch.
 inline bool may_be_timer(const Fibre& fibre, uint64_t bin_seconds) {
   static_assert((kPolicy.periodic_bins - 1) * (kPolicy.least_period - 1) >= 2);
   const size_t bins = fibre.beats.size();

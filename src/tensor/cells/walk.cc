@@ -247,7 +247,8 @@ class RunCursor {
   void take(StreakVisitor visitor) {
     const Source it = sources_.back();
     skip();
-    if (!sources_.empty()) runs_[sources_.back().run]->prefetch(sources_.back().first / kBlockCells);
+    if (!sources_.empty())
+      runs_[sources_.back().run]->prefetch(sources_.back().first / kBlockCells);
     for (size_t first = it.first; first < it.end;) {
       const size_t block = first / kBlockCells;
       const size_t end = std::min(it.end, (block + kBlocksAtOnce) * kBlockCells);
@@ -274,13 +275,14 @@ class RunCursor {
     for (size_t block = 0; block < run.blocks(); ++block) {
       run.decode(block, 0, column);
       const size_t start = block * kBlockCells;
-      for_each_group(tensor::slice(column, 0, run.block_size(block)), [&](size_t first, size_t end) {
-        if (start + first == 0 || sources_.back().index != column[first]) {
-          keys.prefetch(column[first]);
-          sources_.push_back({0, column[first], number, start + first});
-        }
-        sources_.back().end = start + end;
-      });
+      for_each_group(tensor::slice(column, 0, run.block_size(block)),
+                     [&](size_t first, size_t end) {
+                       if (start + first == 0 || sources_.back().index != column[first]) {
+                         keys.prefetch(column[first]);
+                         sources_.push_back({0, column[first], number, start + first});
+                       }
+                       sources_.back().end = start + end;
+                     });
     }
   }
 
