@@ -60,6 +60,7 @@ def run(options: argparse.Namespace, seed: int, tally: Counter[tuple[str, bool]]
         if attack["first_hour"] >= window_start:
             is_listed = any(it["kind"] == attack["kind"] and names(it, attack) for it in findings)
             tally[f"{attack['kind']} {attack['name']}", is_listed] += 1
+    attacks += [it for it in campaigns if it["kind"] == "other_attack"]
     for kind in KINDS:
         own = [it for it in findings if it["kind"] == kind]
         harmless = [place for place, it in enumerate(own) if not any(names(it, attack) for attack in attacks)]

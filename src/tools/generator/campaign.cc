@@ -7,9 +7,9 @@
 namespace tidecp::generator {
 
 std::string_view kind_name(Kind kind) {
-  constexpr std::array<std::string_view, 9> kNames = {"service", "port_scan",        "host_scan",
-                                                      "beacon",  "distributed_scan", "poller",
-                                                      "proxy",   "heavy_host",       "chatter"};
+  constexpr std::array<std::string_view, 11> kNames = {
+      "service",      "port_scan", "host_scan", "beacon",     "distributed_scan", "poller",
+      "other_attack", "novelty",   "proxy",     "heavy_host", "chatter"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

@@ -10,7 +10,7 @@
 
 namespace tidecp::generator {
 
-// The first six are planted: each fills a block of sources, destinations and ports. The others
+// The first eight are planted: each fills a block of sources, destinations and ports. The others
 // are noise.
 enum class Kind : uint8_t {
   kService,
@@ -19,6 +19,8 @@ enum class Kind : uint8_t {
   kBeacon,
   kDistributedScan,
   kPoller,
+  kOtherAttack,  // No rule describes it.
+  kNovelty,      // It is new, and harmless.
   kProxy,
   kHeavyHost,
   kChatter,

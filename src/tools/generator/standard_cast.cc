@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "tools/generator/hunt_cast.h"
+#include "tools/generator/office_cast.h"
 
 namespace tidecp::generator {
 namespace {
@@ -53,7 +54,7 @@ constexpr uint64_t kFirstNamedResident = 15 << 20;
 constexpr uint64_t kFirstNamedRemote = 1 << 26;
 
 // The dice of a stream, by use.
-enum Use : uint8_t { kLasting, kPassing, kAttackers, kHunt };
+enum Use : uint8_t { kLasting, kPassing, kAttackers, kHunt, kOffice };
 
 template <size_t N>
 uint16_t one_of(const uint16_t (&choices)[N], Dice& dice) {  // NOLINT(*-avoid-c-arrays)
@@ -277,8 +278,11 @@ class Caster {
   }
 
   void add_hunt() {
-    std::ranges::move(hunt_cast(spec_, {residents_.pool, 0, residents_.churn.fixed},
-                                {sites_.pool, 0, sites_.churn.fixed}, seed_[kHunt]),
+    const Hosts residents{residents_.pool, 0, residents_.churn.fixed};
+    std::ranges::move(
+        hunt_cast(spec_, residents, {sites_.pool, 0, sites_.churn.fixed}, seed_[kHunt]),
+        std::back_inserter(campaigns_));
+    std::ranges::move(office_cast(spec_, residents, seed_[kOffice]),
                       std::back_inserter(campaigns_));
   }
 

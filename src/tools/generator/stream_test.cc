@@ -140,6 +140,14 @@ TEST(Truth, ListsEightAttacksOfFixedSize) {
   }
 }
 
+TEST(Stream, TheHuntHasAttacksWithNoRuleEachDayAndTheyShareNoCell) {
+  const Spec spec{.entries = 48 * 50'000, .hours = 48, .scenario = Scenario::kHunt};
+  const Stream stream(spec);
+  EXPECT_EQ(std::ranges::count(stream.campaigns(), Kind::kOtherAttack, &Campaign::kind), 40);
+  EXPECT_GT(std::ranges::count(stream.campaigns(), Kind::kNovelty, &Campaign::kind), 120);
+  expect_exact_cell_counts(spec);
+}
+
 TEST(Stream, EndsAndRefusesImpossibleSpecs) {
   const Stream stream({.entries = 25'000});
   EXPECT_EQ(stream.batches(), 3);
