@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "base/spill.h"
+#include "base/urgent_work.h"
 
 namespace tidecp {
 namespace {
@@ -22,6 +23,7 @@ std::atomic<int> threads = 1;
 std::atomic<bool> hurried = true;
 thread_local bool in_background = false;
 thread_local bool in_loop = false;
+thread_local UrgentWork::Flag urgent;
 
 // The clocks of the background threads that are alive, and the time of those that have ended.
 class BackgroundClock {
@@ -58,6 +60,8 @@ class BackgroundClock {
   clockid_t id_ = 0;
 };
 
+void count_as_background() { thread_local const BackgroundClock clock; }
+
 // Helpers that start after the last item was taken find nothing to do, so only `Loop` itself has
 // to outlive the call.
 struct Loop {
@@ -87,7 +91,7 @@ struct Loop {
   std::exception_ptr failure;
 };
 
-enum class Helpers : uint8_t { kForeground, kBackground, kIdle };
+enum class Helpers : uint8_t { kForeground, kUrgent, kBackground, kIdle };
 
 // Any other thread that wakes takes the processor from this one at once, which no niceness ensures.
 // It must hold no lock that they need, so this is not for a task's own thread.
@@ -104,6 +108,7 @@ template <Helpers kKind>
 void add_helper(const std::shared_ptr<Loop>& loop, int slots, int slot = 1) {
   static auto* pool = new boost::asio::thread_pool(threads - 1);
   boost::asio::post(*pool, [loop, slots, slot] {
+    if (kKind == Helpers::kUrgent) count_as_background();
     if (kKind == Helpers::kBackground) enter_background();
     if (kKind == Helpers::kIdle) enter_idle_class();
     for (int next = 2 * slot; next < std::min(2 * slot + 2, slots); ++next) {
@@ -123,7 +128,9 @@ void run_loop(size_t items, bool hurry, absl::FunctionRef<void(size_t, int)> bod
     return;
   }
   const auto loop = std::make_shared<Loop>(items, body);
-  if (!in_background) {
+  if (urgent && *urgent) {
+    add_helper<Helpers::kUrgent>(loop, slots);
+  } else if (!in_background) {
     add_helper<Helpers::kForeground>(loop, slots);
   } else if (hurry) {
     add_helper<Helpers::kBackground>(loop, slots);
@@ -143,10 +150,14 @@ int thread_count() { return threads; }
 
 void enter_background() {
   if (std::exchange(in_background, true)) return;
-  thread_local const BackgroundClock clock;
+  count_as_background();
   // From the main thread's value, since a pool's thread inherits one that is raised already.
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBackgroundNice);
 }
+
+UrgentWork::UrgentWork(Flag flag) { urgent = std::move(flag); }
+
+UrgentWork::~UrgentWork() { urgent.reset(); }
 
 void hurry_background(bool hurry) { hurried = hurry; }
 

@@ -7,6 +7,8 @@
 #include <latch>
 #include <thread>
 
+#include "base/urgent_work.h"
+
 namespace tidecp {
 namespace {
 
@@ -33,6 +35,29 @@ TEST(Parallel, OnlyTheHelpersOfAnUnhurriedBackgroundLoopAreIdle) {
   EXPECT_EQ(classes(true, parallel_for_locking), (std::array{usual, usual}));
   hurry_background(true);
   EXPECT_EQ(classes(true), (std::array{usual, usual}));
+  set_thread_count(1);
+}
+
+TEST(Parallel, AnUrgentLoopGetsAHelperWhileAnotherLoopHasAllOfItsKind) {
+  set_thread_count(2);
+  for (const bool background : {false, true}) {
+    std::latch occupied(2);
+    std::latch released(1);
+    const std::jthread other([&] {
+      if (background) enter_background();
+      parallel_for(2, [&](size_t, int) {
+        occupied.count_down();
+        released.wait();
+      });
+    });
+    occupied.wait();
+    const auto urgently = [](size_t items, absl::FunctionRef<void(size_t, int)> body) {
+      const UrgentWork urgent;
+      parallel_for(items, body);
+    };
+    EXPECT_NE(classes(background, urgently)[1], SCHED_IDLE);
+    released.count_down();
+  }
   set_thread_count(1);
 }
 

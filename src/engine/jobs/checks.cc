@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/urgent_work.h"
+
 namespace tidecp::engine {
 namespace {
 
@@ -11,46 +13,67 @@ constexpr double kEarliest = 0.3;
 constexpr double kLatest = 0.9;
 constexpr double kChecksInReserve = 1.5;
 
+// A check that has taken so many times as long as a probe is looking at all cells.
+constexpr int kProbesInALook = 2;
+
 }  // namespace
 
 void Checks::describe(const Plan& plan, Activity& jobs) {
   const cp::Model& model = plan.share.model;
   has_failed_ &= plan.gate_closed() && has_all_cells_ != plan.share.lacks_files;
-  jobs.checking = job_ && !is_obsolete();
+  jobs.checking = check_.job && !are_obsolete();
   jobs.awaits_refresh = plan.gate_closed() && (has_failed_ || !cp::can_check(model));
-  jobs.gate_nears_closing = nears_closing(model.summary);
+  jobs.gate_nears_closing =
+      (unchecked_ > 0 && cp::sweep_due(model.summary)) || runs_out_of_room(model.summary);
   jobs.check_time = took_;
 }
 
 // A check costs much the same whenever it comes. So where checks end before much more has arrived,
 // they start late, and are fewer.
-bool Checks::nears_closing(const cp::Summary& summary) const {
+bool Checks::runs_out_of_room(const cp::Summary& summary) const {
   const double coming = last_round_ + kChecksInReserve * during_check_;
   const double used = cp::room_used(summary);
-  return unchecked_ > 0 && (cp::sweep_due(summary) ||
-                            (used > kEarliest && used * (1 + coming / unchecked_) >= kLatest));
+  return unchecked_ > 0 && used > kEarliest && used * (1 + coming / unchecked_) >= kLatest;
+}
+
+// A job that has to open the gate starts from all that is admitted.
+bool Checks::has_round_ahead(const Plan& plan) const {
+  return plan.lacks_stripes() && plan.will_close_gate();
 }
 
 void Checks::plan(Plan& plan) {
-  if (job_) {
-    if (is_obsolete()) cancellation_.cancel();
-    if (!job_->done()) return;
-    command_ = Action::kFinish;
-    // Little is admitted behind a closed gate, so more would have come during a late check.
-    during_check_ =
-        std::max(unchecked_ + (plan.gate_closed() ? last_round_ : 0), 3 * during_check_ / 4);
-    return;
-  }
+  if (check_.job) plan_end(plan);
   if (!cp::can_check(plan.share.model) || plan.jobs.awaits_refresh || plan.rules.is_load() ||
-      !(plan.gate_closed() || plan.jobs.gate_nears_closing)) {
+      (plan.jobs.refresh_done && (plan.lacks_stripes() || !plan.gate_closed())) ||
+      has_round_ahead(plan)) {
     return;
   }
-  if (plan.jobs.refresh_done && (plan.lacks_stripes() || !plan.gate_closed())) return;
-  // One that has to open the gate starts from all that is admitted.
-  if (plan.lacks_stripes() && plan.will_close_gate()) return;
-  command_ = Action::kStart;
+  if (!check_.job) {
+    if (!plan.gate_closed() && !plan.jobs.gate_nears_closing) return;
+    command_.check = Action::kStart;
+    plan.jobs.checking = true;
+  } else {
+    if (!may_probe_ || probe_.job || check_.job->done() || are_obsolete() ||
+        plan.now() < check_.started_at + kProbesInALook * probe_took_ ||
+        !(plan.gate_closed() || runs_out_of_room(plan.share.model.summary))) {
+      return;
+    }
+    command_.probe = Action::kStart;
+  }
   unchecked_ = 0;
-  plan.jobs.checking = true;
+}
+
+// A probe ends first, so that the check has the last word.
+void Checks::plan_end(const Plan& plan) {
+  if (are_obsolete()) check_.cancellation.cancel();
+  if (are_obsolete() && probe_.job) probe_.cancellation.cancel();
+  if (probe_.job && probe_.job->done()) command_.probe = Action::kFinish;
+  if (probe_.job && !probe_.job->done()) return;
+  if (check_.job && check_.job->done()) command_.check = Action::kFinish;
+  if (command_.probe == Action::kNone && command_.check == Action::kNone) return;
+  // Little is admitted behind a closed gate, so more would have come during a late check.
+  during_check_ =
+      std::max(unchecked_ + (plan.gate_closed() ? last_round_ : 0), 3 * during_check_ / 4);
 }
 
 void Checks::plan_with_round(Plan& plan) {
@@ -63,58 +86,80 @@ void Checks::plan_with_round(Plan& plan) {
 }
 
 bool Checks::before_round(const Step& /*step*/) {
-  if (command_ == Action::kStart) start();
-  return command_ == Action::kFinish && finish();
+  if (command_.check == Action::kStart) {
+    watch_ = worker_.share.model.watch;
+    may_probe_ = has_all_cells_ = !worker_.share.lacks_files;
+    start(check_, std::nullopt);
+  }
+  if (command_.probe == Action::kStart) start(probe_, Key());
+  if (command_.probe == Action::kFinish) {
+    const std::optional<Outcome> outcome = finish(probe_);
+    may_probe_ = outcome && !outcome->has_failed;
+  }
+  return command_.check == Action::kFinish && finish_check();
 }
 
 void Checks::note_changes(const tensor::Cells& changes) {
-  if (job_) missed_.push(changes);
+  for (Run* run : {&check_, &probe_}) {
+    if (run->job) run->missed.push(changes);
+  }
   // With no watch the next job is a refresh, which has no use for them.
   if (worker_.share.model.watch) worker_.share.unchecked.push(changes);
 }
 
-// Versions will soon need it, so it does not queue behind the refresh's loops.
-void Checks::start() {
-  const Share& share = worker_.share;
-  started_at_ = worker_.env().now();
-  frozen_watch_ = share.model.watch;
-  frozen_through_ = share.through;
-  has_all_cells_ = !share.lacks_files;
-  const auto check = [frozen = share](const Attempt& attempt, Team& team) {
-    const cp::Checked checked =
-        check_share(attempt, team, frozen, frozen.model, frozen.unchecked.sum(attempt.settings));
+void Checks::start(Run& run, std::optional<Key> whole_from) {
+  run.started_at = worker_.env().now();
+  run.through = worker_.share.through;
+  const auto check = [frozen = worker_.share, whole_from](const Attempt& attempt, Team& team) {
+    const UrgentWork urgent;
+    const cp::Checked checked = check_share(attempt, team, frozen, frozen.model,
+                                            frozen.unchecked.sum(attempt.settings), whole_from);
     return Outcome{checked, is_gate_closed(cp::with_check(frozen.model, checked))};
   };
-  worker_.start(job_, cancellation_.allow(check), Priority::kNormal, Work::kMostlyOnRoot);
+  worker_.start(run.job, run.cancellation.allow(check), Priority::kNormal, Work::kMostlyOnRoot);
+}
+
+// Gives the live model the job's verdict, unless it was cancelled or is obsolete.
+std::optional<Checks::Outcome> Checks::finish(Run& run) {
+  const auto [outcome, took] = worker_.finish(run.job);
+  ChangeList missed = std::exchange(run.missed, {});
+  if (!outcome || are_obsolete()) return std::nullopt;
+  const cp::Checked& checked = outcome->checked;
+  if (worker_.team.is_root()) {
+    spdlog::debug("a {} {} in {:.3f} s", &run == &check_ ? "check" : "probe beside a check",
+                  outcome->has_failed ? "failed" : "passed", to_seconds(took));
+  }
+  if (!checked.has_looked) probe_took_ = took;
+  took_ = took;
+  if (!checked.watch) return outcome;
+
+  Share& share = worker_.share;
+  // What a look has found is evidence, which the probes beside it must not overrule.
+  cp::Accounts& accounts = share.model.summary.accounts;
+  if (checked.watch->figures.looked.changed > checked.accounts.checked.changed)
+    accounts.checked = checked.accounts.checked;
+  accounts.owed = std::max(accounts.owed, checked.accounts.owed);
+  share.model = cp::with_check(share.model, checked);
+  share.unchecked = std::move(missed);
+  share.checked_through = run.through;
+  watch_ = checked.watch;
+  return outcome;
 }
 
 // Returns whether the fit was corrected.
-bool Checks::finish() {
-  const auto [outcome, took] = worker_.finish(job_);
-  ChangeList missed = std::exchange(missed_, {});
-  const bool was_obsolete = is_obsolete();
-  frozen_watch_.reset();
-  if (!outcome || was_obsolete) return false;
-  if (worker_.team.is_root()) {
-    spdlog::debug("a check {} in {:.3f} s", outcome->has_failed ? "failed" : "passed",
-                  to_seconds(took));
-  }
-  took_ = took;
-  has_failed_ = outcome->has_failed;
-  if (!outcome->checked.watch) return false;
-  Share& share = worker_.share;
-  share.model = cp::with_check(share.model, outcome->checked);
-  share.unchecked = std::move(missed);
-  share.checked_through = frozen_through_;
-  return outcome->checked.reading.has_value();
+bool Checks::finish_check() {
+  const std::optional<Outcome> outcome = finish(check_);
+  watch_.reset();
+  if (outcome) has_failed_ = outcome->has_failed;
+  return outcome && outcome->checked.reading;
 }
 
 cp::Checked check_share(const Attempt& attempt, Team& team, const Share& share,
-                        const cp::Model& model, const tensor::Cells& recent) {
-  return cp::check_model(
-      attempt.context(team, *share.placement), model, share.store.cells(), recent,
-      mix(share.through),
-      share.lacks_files ? std::optional(share.old_periods.whole_from()) : std::nullopt);
+                        const cp::Model& model, const tensor::Cells& recent,
+                        std::optional<Key> whole_from) {
+  if (share.lacks_files) whole_from = share.old_periods.whole_from();
+  return cp::check_model(attempt.context(team, *share.placement), model, share.store.cells(),
+                         recent, mix(share.through), whole_from);
 }
 
 }  // namespace tidecp::engine

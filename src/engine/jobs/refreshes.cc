@@ -105,8 +105,9 @@ void Refreshes::start(uint64_t seed) {
   if (cp::is_inherited(worker_.share.model.summary)) shed_dead_labels(worker_.share.store);
   frozen_through_ = worker_.share.through;
   started_at_ = worker_.env().now();
-  auto refresh = [frozen = worker_.share, expiry = expiry_, seed](const Attempt& attempt,
-                                                                  Team& team) mutable {
+  auto refresh = [frozen = worker_.share, expiry = expiry_, is_urgent = is_urgent_, seed](
+                     const Attempt& attempt, Team& team) mutable {
+    const UrgentWork urgent(is_urgent);
     const cp::Context context = attempt.context(team, *frozen.placement);
     const cp::Refreshed refreshed =
         expiry ? refresh_after(*expiry, context, frozen, attempt.settings, seed)
@@ -118,22 +119,29 @@ void Refreshes::start(uint64_t seed) {
                 Work::kMostlyOnRoot);
 }
 
-// Large rounds need the processors, unless the gate has stopped them. But a refresh that gives way
-// to them gives way to other programs too, which must not be so busy that they starve it.
-void Refreshes::set_priority(uint64_t round_entries, bool survey_is_late) const {
+// Large rounds need the processors, and so does a job that a version waits for. But background work
+// that gives way to them gives way to other programs too, which must not be so busy that they
+// starve it.
+void Refreshes::set_priority(uint64_t round_entries, bool is_checking, bool survey_is_late) const {
   constexpr uint64_t kLargeOneIn = 32;
   constexpr double kLeastShareLeft = 0.8;
   if (thread_count() == 1) return;  // There are no helpers.
-  hurry_background(processors_left() < kLeastShareLeft * thread_count() ||
-                   kLargeOneIn * round_entries < worker_.attempt.site.options.round_entries ||
-                   worker_.gate_closed() || survey_is_late);
+  const bool is_closed = worker_.gate_closed();
+  *is_urgent_ = is_closed && !is_checking;
+  const bool is_needed =
+      is_closed ? job_ || is_checking
+                : kLargeOneIn * round_entries >= worker_.attempt.site.options.round_entries;
+  hurry_background(!is_needed || survey_is_late ||
+                   processors_left() < kLeastShareLeft * thread_count());
 }
 
 // It checks the new model too, or all that it missed would close the gate once it takes over.
 void Refreshes::replay() {
   frozen_through_ = worker_.share.through;
   auto replay = [refreshed = take().value(), live = worker_.share, expiry = expiry_,
+                 is_urgent = is_urgent_,
                  missed = std::exchange(missed_, {})](const Attempt& attempt, Team& team) mutable {
+    const UrgentWork urgent(is_urgent);
     tensor::Cells changes = missed.sum(attempt.settings);
     if (expiry) {
       changes = expiry->kept(changes);

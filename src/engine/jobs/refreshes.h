@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/urgent_work.h"
 #include "cp/search/refresh.h"
 #include "engine/jobs/worker_state.h"
 #include "engine/model/refresh_schedule.h"
@@ -35,7 +36,7 @@ class Refreshes : public CommandedJob<RefreshCommand> {
   // Starts a full refresh without the cells before `first_kept`. The share loses them when it ends.
   void expire(Key first_kept, uint64_t seed);
 
-  void set_priority(uint64_t round_entries, bool survey_is_late) const;
+  void set_priority(uint64_t round_entries, bool is_checking, bool survey_is_late) const;
 
  private:
   bool is_due(const Plan& plan) const LOCKED;
@@ -49,6 +50,7 @@ class Refreshes : public CommandedJob<RefreshCommand> {
   bool may_be_stale_ = false;  // On the root: no version waited for the job when it began.
   std::optional<Job<std::optional<cp::Refreshed>>> job_;
   Cancellation cancellation_;
+  const UrgentWork::Flag is_urgent_ = std::make_shared<std::atomic<bool>>();
   Time started_at_;
   ChangeList missed_;                        // Since the job was started.
   ledger::StripeNumber frozen_through_ = 0;  // The last stripe that the job has.
