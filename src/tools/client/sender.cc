@@ -12,6 +12,10 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+// A batch may meet several silent nodes in a row, as when a zone fails. But a link that is merely
+// slow must not lose every try.
+constexpr int kMostNodesLeft = 4;
+
 Duration retry_after(const Response& response) {
   const auto header = response.headers.find("retry-after");
   const auto seconds = header == response.headers.end()
@@ -52,11 +56,12 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
     return cluster_.should_leave(connection_->url(), waited);
   };
   if (connection_ && is_silent(0s)) connection_.reset();
-  bool has_failed = false;  // A link that is merely slow must not lose every try.
+  int unanswered = 0;
   for (Duration backoff = 5ms;; backoff = std::min<Duration>(2 * backoff, 400ms)) {
     if (!connection_)
       connection_.emplace(cluster_.pick(), cluster_.credentials(), options_.attempt_timeout);
-    connection_->give_up_if(has_failed ? nullptr : std::function<bool(Duration)>(is_silent));
+    connection_->give_up_if(unanswered < kMostNodesLeft ? std::function<bool(Duration)>(is_silent)
+                                                        : nullptr);
     Response response;
     try {
       response = connection_->put(target, content_type, body);
@@ -70,7 +75,7 @@ Ack Sender::send(std::string_view producer, uint64_t seq, std::string_view conte
         throw Error(Code::kTooLarge, "{}", error.what());
       }
       ++(refused ? counters_.refusals : counters_.failures);
-      has_failed |= !refused && response.status == 0;
+      if (!refused && response.status == 0) ++unanswered;
       if (!refused) cluster_.report_failure(connection_->url(), response);
       connection_.reset();  // Even a refusal may be this node's alone.
       const Duration pause = refused ? retry_after(response) : backoff;

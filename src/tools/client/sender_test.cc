@@ -119,6 +119,16 @@ TEST(Sender, LeavesAHungNodeLongBeforeItsTimeout) {
   EXPECT_EQ(sender.send("p", 0, "text/csv", "body").url, alive.url());
 }
 
+TEST(Sender, LeavesASecondHungNodeAsSoon) {
+  FakeNode hung(script({{0}}));
+  FakeNode also_hung(script({{0}}));
+  FakeNode alive(script({kAck}));
+  Cluster cluster({hung.url(), also_hung.url(), alive.url()}, {});
+  Sender sender(cluster, {.attempt_timeout = 20s, .patience = 19s});
+  EXPECT_EQ(sender.send("p", 0, "text/csv", "body").url, alive.url());
+  EXPECT_GE(also_hung.connections(), 1);
+}
+
 TEST(Sender, DropsItsConnectionToANodeThatAnotherFoundSilent) {
   FakeNode hangs(script({kAck, {0}}));
   FakeNode alive(script({kAck}));
