@@ -40,6 +40,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 ## The gate and the pace
 
 - [Checks beside refreshes, and one owner of the pace](pace.md)
+- [Probes beside a long look](probes-beside-looks.md)
+- [Knowing a load when it is refused, slow or interrupted](knowing-a-load.md)
 - [The gate](gate.md)
 - [The gate's bound](gate-bound.md)
 - [What the gate costs](gate-cost.md)
@@ -125,6 +127,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Recovering only what a round needs](arrears.md)
 - [A recovery that does not depend on what is stored](recovery-at-any-size.md)
 - [Noticing silence in a second](pulses.md)
+- [Nodes that leave and return](false-alarms.md)
 - [When a slow node is worth losing](slow-nodes.md)
 - [Judging a node by the work that it finishes](half-broken.md)
 - [Stopping a node on purpose](planned-stops.md)

@@ -18,6 +18,9 @@ constexpr uint64_t kBacklogVersions = 4;
 // An offer that is too large to go beside a refresh waits this long for its end.
 constexpr Duration kLongestWait = 4s;
 
+// By then the root has made room for large offers, if it will at all.
+constexpr Duration kWaitForMoreRoom = 2500ms;
+
 // A round beside a refresh copies rows and labels, for which so full a cluster may lack the memory.
 // Its small batches wait instead, since they may be the ones that move its window.
 bool is_nearly_full(const ledger::Sizing& sizing) {
@@ -54,6 +57,7 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
     wake_->notify();
   });
   rpc.on<ledger::VersionIsHeld>([this](NodeId, ledger::VersionIsHeld held) {
+    if (!held_.most_pending || held_.version != held.version) held_since_ = env_.now();
     held_ = held;
     wake_->notify();
   });
@@ -160,9 +164,12 @@ std::optional<ledger::TurnAway> Admitter::next_turn_away() {
     return true;
   });
   const auto is_overdue = [&](const Waiting& one) {
-    return one.entries > *room && env_.now() >= one.since + kLongestWait;
+    return one.entries > *room &&
+           env_.now() >= std::max(one.since + kLongestWait, held_since_ + kWaitForMoreRoom);
   };
-  if (std::ranges::none_of(offers_, is_overdue)) return std::nullopt;
+  const std::optional<uint64_t> queue = state.overload.queue_entries(state);
+  const bool has_more_room = queue && *room > 2 * *queue;
+  if (!has_more_room && std::ranges::none_of(offers_, is_overdue)) return std::nullopt;
   return ledger::TurnAway{held_.attempt, held_.version, *room};
 }
 
@@ -179,7 +186,7 @@ bool Admitter::may_admit(bool publishing) const {
   if (!publishing && is_invited()) {
     return offered_entries_ >= more_.least_entries.value.value_or(
                                    ledger::PleaseAdmitMore::kLeastShare * version_entries()) ||
-           to_seconds(env_.now() - pace_.offered_at()) >=
+           to_seconds(env_.now() - offers_.front().since) >=
                more_.pause_seconds.value.value_or(HUGE_VAL);
   }
   if (env_.now() < pace_.next_admission(freshness()) && offered_entries_ < version_entries()) {

@@ -49,6 +49,7 @@ class Admitter {
   std::optional<ledger::Publication> publication_;
   ledger::PleaseAdmitMore more_;
   ledger::VersionIsHeld held_;
+  Time held_since_;
   std::deque<Waiting> offers_;
   std::set<fragments::ObjectId> offered_;
   uint64_t offered_entries_ = 0;

@@ -94,6 +94,13 @@ TEST(Decisions, WhyANewAttemptIsCalledFor) {
       {{"nothing has changed", [](Scene&) {}, Cause::kNone},
        {"a node joins", [](Scene& s) { s.choose({0, 1, 2, 3, 4}); }, Cause::kPlanned},
        {"a drained node stops", [](Scene& s) { s.stop(1), s.choose({0, 2, 3}); }, Cause::kPlanned},
+       {"a worker was left out by mistake", [](Scene& s) { s.apply(ledger::Attempt{{0, 1, 2}}); },
+        Cause::kReturn},
+       {"but it has restarted",
+        [](Scene& s) {
+          s.apply(ledger::Attempt{{0, 1, 2}}), s.apply(ledger::Boot{3, 7}), s.reports[3].boot = 7;
+        },
+        Cause::kPlanned},
        {"a worker is barred", [](Scene& s) { s.choose({0, 2, 3}); }, Cause::kEviction},
        {"and another joins", [](Scene& s) { s.choose({0, 2, 3, 4}); }, Cause::kEviction},
        {"a worker is yet to report", [](Scene& s) { s.reports.erase(1), s.choose({0, 2, 3}); },
@@ -118,6 +125,8 @@ TEST(Decisions, HowLongANewAttemptWaits) {
       {{.cause = kStuck, .fruitless_attempts = 2}, 800ms},
       {{.cause = kStuck, .fruitless_attempts = 50}, 3200ms},
       {{.cause = kEviction, .forbearance = 9s, .is_busy = true}, 9s},
+      {{.cause = kReturn, .forbearance = 9s, .is_busy = true, .fruitless_attempts = 1}, 0s},
+      {{.cause = kReturn, .is_busy = true, .fruitless_attempts = 2}, kRefreshPatience},
       {{.cause = kPlanned}, 0s},
       {{.cause = kPlanned, .forbearance = 9s}, 9s},
       {{.cause = kPlanned, .is_busy = true}, kRefreshPatience}};

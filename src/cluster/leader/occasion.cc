@@ -14,6 +14,19 @@ constexpr int kFoundingSilences = 3;
 // rebuilding one.
 constexpr int kBusyRebuildings = 5;
 
+// An attempt with all of them has nothing to rebuild.
+bool was_false_alarm(const ledger::State& state, const Choice& choice) {
+  const ledger::Published* latest = state.latest();
+  if (latest == nullptr || state.is_saved_ahead() ||
+      std::ranges::includes(*state.work.workers, *latest->workers)) {
+    return false;
+  }
+  return std::ranges::all_of(*latest->workers, [&](NodeId node) {
+    return std::ranges::binary_search(choice.workers, node) &&
+           state.roster.find(node)->booted_at < latest->attempt;
+  });
+}
+
 }  // namespace
 
 Cause find_cause(const Roll& roll, const Choice& choice) {
@@ -42,7 +55,7 @@ Cause find_cause(const Roll& roll, const Choice& choice) {
     }
     cause = std::max(cause, wanted || roll.may_go(node) ? Cause::kPlanned : Cause::kEviction);
   }
-  return cause;
+  return cause == Cause::kPlanned && was_false_alarm(state, choice) ? Cause::kReturn : cause;
 }
 
 bool is_due(const Occasion& occasion) {
@@ -54,6 +67,10 @@ bool is_due(const Occasion& occasion) {
   switch (occasion.cause) {
     case Cause::kNone:
       return false;
+    case Cause::kReturn:
+      // Only once, or a node that comes and goes would end every attempt.
+      if (occasion.fruitless_attempts <= 1) return true;
+      [[fallthrough]];
     case Cause::kPlanned:
       return has_waited(occasion.forbearance) &&
              (!occasion.is_busy ||

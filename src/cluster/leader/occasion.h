@@ -11,6 +11,7 @@ namespace tidecp::leader {
 enum class Cause : uint8_t {
   kNone,
   kPlanned,   // Nodes join, or stop having handed over their tiles.
+  kReturn,    // The workers that were taken for lost are back, and still have their shares.
   kEviction,  // A worker that still answers is no longer wanted, or a standby no longer counts.
   kStuck,     // A worker has given up the attempt.
   kLoss,      // A worker is silent, or has restarted.

@@ -18,8 +18,6 @@ class Pace {
   void note_admission(Time now, uint64_t batches);
   void note_publication(Time now, Duration freshness);
 
-  Time offered_at() const { return offered_at_; }  // The last time.
-
   // The time for an admission that is not full.
   Time next_admission(Duration freshness) const;
 

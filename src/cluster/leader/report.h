@@ -88,12 +88,16 @@ inline Duration roll_call_time(size_t nodes) {
   return std::max(silence_limit(0), silence_limit(nodes) / 4);
 }
 
-// A new attempt does again all that is not published. So the more that is, the longer the workers
-// are borne with: a second for each million entries that each would repeat.
+// A new attempt does again all that is not published, at about a million entries a second on each
+// worker.
+inline Duration repeating_time(const ledger::State& state) {
+  return 1us * static_cast<int64_t>(state.backlog.pending_entries /
+                                    std::max<size_t>(state.work.workers->size(), 1));
+}
+
+// The more that is, the longer silent workers are borne with.
 inline Duration forbearance(const ledger::State& state) {
-  const uint64_t each =
-      state.backlog.pending_entries / std::max<size_t>(state.work.workers->size(), 1);
-  return std::min<Duration>(each * 1us, 30s);
+  return std::min<Duration>(repeating_time(state), 30s);
 }
 
 }  // namespace tidecp::leader

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMemory = 60s;
 constexpr int kOverdueSilences = 4;
 constexpr int kAttemptsBeforeTurns = 3;
+constexpr int kRebuildingsBetweenLosses = 10;
 
 // What slows most nodes is load, and nobody's fault. So the limits come on top of this many times
 // the median voter's figure.
@@ -41,25 +42,46 @@ void Setbacks::watch(Duration awaited, Time now) {
   const Duration usual_delay = allowance(roll_, &Report::delay);
   const Duration usual_storing = allowance(roll_, &Report::storing_for);
   for (const auto& [node, member] : roll_.state.roster.members) {
-    if (!roll_.is_available(node)) continue;
     const Duration delay = figure_of(roll_.reports, node, &Report::delay) - usual_delay;
     const Duration storing = figure_of(roll_.reports, node, &Report::storing_for) - usual_storing;
-    if (delay < longest_delay(roll_.size()) / 2 && storing < kLongestStoring / 2) {
-      kept_out_.erase(node);
+    const bool is_prompt = delay < longest_delay(roll_.size()) / 2;
+    if (const auto found = probations_.find(node); found != probations_.end()) {
+      auto& [length, sound_since] = found->second;
+      if (!roll_.is_available(node) || !is_prompt || storing >= kLongestStoring / 2)
+        sound_since = now;
+      if (now - sound_since >= length) probations_.erase(found);
+      continue;
     }
-    if (keeps_out(node) || !roll_.state.is_worker(node)) continue;
-    const bool hangs = storing > kLongestStoring;
-    const bool holds_up = delay > longest_delay(roll_.size()) &&
-                          awaited > kOverdueSilences * silence_limit(roll_.size()) +
-                                        rebuilding_time(roll_.state, node);
-    if (!hangs && !holds_up) continue;
-    kept_out_.insert(node);
-    suspicion_.bar(node, hangs ? "does not finish its reads or writes" : "answers late", now);
+    if (is_prompt || !roll_.state.is_worker(node)) late_since_.erase(node);
+    if (!roll_.is_available(node) || !roll_.state.is_worker(node)) continue;
+    if (storing > kLongestStoring) {
+      put_on_probation(node, "does not finish its reads or writes", now);
+    } else if (delay > longest_delay(roll_.size())) {
+      // A load puts versions off by itself, so only the time for which the node was late counts.
+      const Duration late_for = now - late_since_.try_emplace(node, now).first->second;
+      const Duration cost = rebuilding_time(roll_.state, node);
+      if (late_for >= cost && awaited > kOverdueSilences * silence_limit(roll_.size()) + cost)
+        put_on_probation(node, "answers late", now);
+    }
   }
 }
 
+void Setbacks::put_on_probation(NodeId node, std::string_view cause, Time now) {
+  late_since_.erase(node);
+  probations_[node] = {suspicion_.bar(node, cause, now), now};
+}
+
+// A node may cost the others only a small share of their time in this way.
+void Setbacks::note_losses(Time now) {
+  bar_repeated_losses(now, [this](NodeId node) {
+    return kRebuildingsBetweenLosses * rebuilding_time(roll_.state, node);
+  });
+}
+
 void Setbacks::note_fruitless_attempt(int earlier, bool barred_any, Time now) {
-  if (bar_repeated_losses(now) || barred_any || earlier < kAttemptsBeforeTurns) return;
+  if (bar_repeated_losses(now, [](NodeId) { return kMemory; }) || barred_any ||
+      earlier < kAttemptsBeforeTurns)
+    return;
   // No other choice of workers would mend data that is out of reach, or wrong.
   const bool data_fails = std::ranges::any_of(
       roll_.reports, [](const auto& report) { return !report.second.failure.value.empty(); });
@@ -67,14 +89,14 @@ void Setbacks::note_fruitless_attempt(int earlier, bool barred_any, Time now) {
 }
 
 // Returns whether any worker is lost. More than a minority at once is the fault of none.
-bool Setbacks::bar_repeated_losses(Time now) {
+bool Setbacks::bar_repeated_losses(Time now, absl::FunctionRef<Duration(NodeId)> memory) {
   std::vector<NodeId> lost = *roll_.state.work.workers;
   std::erase_if(lost, [this](NodeId node) { return !roll_.is_lost(node); });
   if (lost.size() > largest_minority(roll_.size())) return true;
   for (const NodeId node : lost) {
     const auto [last, is_first] = lost_at_.try_emplace(node, now);
     const Time before = std::max(std::exchange(last->second, now), suspicion_.barred_until(node));
-    if (!is_first && before <= now && now - before < kMemory) {
+    if (!is_first && before <= now && now - before < memory(node)) {
       suspicion_.bar(node, "keeps dropping out", now);
     }
   }

@@ -19,22 +19,32 @@ class Setbacks {
   // while versions are. `awaited` is how long no version has appeared.
   void watch(Duration awaited, Time now);
 
-  // Whether the cause of such a bar is still there.
-  bool keeps_out(NodeId node) const { return kept_out_.contains(node); }
+  // Whether it has yet to be sound for as long as such a bar lasts.
+  bool keeps_out(NodeId node) const { return probations_.contains(node); }
+
+  // The present attempt, which had published, has lost some workers.
+  void note_losses(Time now);
 
   // The present attempt has failed before it published, and so had the `earlier` before it.
   // `barred_any` says that an accusation has just taken a worker out.
   void note_fruitless_attempt(int earlier, bool barred_any, Time now);
 
  private:
-  bool bar_repeated_losses(Time now);
+  struct Probation {
+    Duration length{};
+    Time sound_since;
+  };
+
+  void put_on_probation(NodeId node, std::string_view cause, Time now);
+  bool bar_repeated_losses(Time now, absl::FunctionRef<Duration(NodeId)> memory);
   void bar_next_in_turn(Time now);
 
   const Roll& roll_;
   Suspicion& suspicion_;
-  fragments::NodeSet kept_out_;
-  std::map<NodeId, Time> lost_at_;  // In an attempt that had not published.
-  NodeId turn_ = kMaxNodes;         // The last that was barred with no evidence.
+  std::map<NodeId, Probation> probations_;
+  std::map<NodeId, Time> late_since_;
+  std::map<NodeId, Time> lost_at_;
+  NodeId turn_ = kMaxNodes;  // The last that was barred with no evidence.
 };
 
 }  // namespace tidecp::leader

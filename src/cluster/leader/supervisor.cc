@@ -38,6 +38,14 @@ Duration time_for_long_log(const ledger::State& state) {
   return from_seconds(std::max(bytes - kUsualBytes, 0.0) / kBytesPerSecond);
 }
 
+// A busy host may keep a machine waiting for a second or two. That is sat out if it is quicker than
+// rebuilding a share.
+Duration time_for_pause(const ledger::State& state) {
+  if (state.latest() == nullptr) return {};
+  const auto cells = state.latest()->figures.nonzeros / state.latest()->workers->size();
+  return std::min<Duration>(kRebuildingPerCell * static_cast<int64_t>(cells), 1s);
+}
+
 // Whether the current attempt has published, or has no need to.
 bool is_fruitful(const ledger::State& state) {
   return state.catalog.last() == 0 ||
@@ -108,8 +116,11 @@ void Supervisor::hear_neighbours() {
     const bool is_telling = !reports_.contains(node) && (!is_wide || missed.contains(node));
     return is_telling ? directly : std::min(directly, ledger_.consensus().silence(node));
   };
-  silences_ =
-      find_silences(members, reports_, unheard, forbearance(state_) + time_for_long_log(state_));
+  // A new leader has had to wait for its election.
+  const bool is_new = env_.now() < elected_at_ + silence_limit(members.size());
+  silences_ = find_silences(
+      members, reports_, unheard,
+      forbearance(state_) + time_for_long_log(state_) + (is_new ? 0s : time_for_pause(state_)));
 }
 
 // What the neighbours say shortens the wait.
@@ -273,6 +284,7 @@ std::optional<ledger::Record> Supervisor::next_attempt() {
   ++fruitless_attempts_;
   wanted_since_.reset();
   explain_departures();
+  if (cause == Cause::kReturn) spdlog::info("the nodes that were left out still have their tiles");
   spdlog::info("computing on {} of {} nodes", choice_.workers.size(), roll_.size());
   const fragments::NodeSet spared = choose_spared(choice_.workers, state_, reports_);
   if (spared.size() == 0) return ledger::Attempt{choice_.workers};
@@ -296,7 +308,8 @@ void Supervisor::weigh_failure() {
     }
   }
   const bool barred_any = suspicion_.weigh_accusations(accusations, env_.now());
-  if (fruitless) setbacks_.note_fruitless_attempt(fruitless_attempts_ - 1, barred_any, env_.now());
+  fruitless ? setbacks_.note_fruitless_attempt(fruitless_attempts_ - 1, barred_any, env_.now())
+            : setbacks_.note_losses(env_.now());
 }
 
 // Without a bar, a link that comes and goes would end an attempt each time.

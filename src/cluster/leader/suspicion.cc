@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMemory = 60s;
 constexpr Duration kFirstBar = 15s;
+constexpr int kRebuildingsInABar = 5;
+constexpr Duration kLongestBar = 1h;
 constexpr int kMostDoublings = 5;
 constexpr int kSuspectBlame = 3;
 constexpr int kAccuserBlame = 2;
@@ -28,9 +30,6 @@ constexpr int kStallSilences = 6;
 constexpr size_t kMostTilesPerPeerTile = 3;
 constexpr int kOftenLate = health::kProbeWindow / 2;
 constexpr int kSometimesLate = health::kProbeWindow / 4;
-
-// Of a lost node's cell, in all: journal/write-once.md measured 50 to 160 ns.
-constexpr Duration kRebuildingPerCell = 100ns;
 
 // For any node, how far its count is above twice that of the median voter.
 auto excess_of(int Report::* count, const Reports& reports, const fragments::NodeSet& voters) {
@@ -76,10 +75,11 @@ Lead find_lead(const Reports& earlier, const Reports& later, std::span<const Nod
 
 Duration rebuilding_time(const ledger::State& state, NodeId node) {
   const ledger::Published* latest = state.latest();
-  if (latest == nullptr) return {};
-  return kRebuildingPerCell *
-         static_cast<int64_t>(latest->figures.nonzeros / latest->placement->size() *
-                              state.tiles_of(node));
+  if (latest == nullptr) return repeating_time(state);
+  return repeating_time(state) +
+         kRebuildingPerCell *
+             static_cast<int64_t>(latest->figures.nonzeros / latest->placement->size() *
+                                  state.tiles_of(node));
 }
 
 TileCounts count_tiles(const ledger::State& state) {
@@ -245,13 +245,16 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   stall_doublings_ = doublings + 1;
 }
 
-void Suspicion::bar(NodeId node, std::string_view cause, Time now) {
+Duration Suspicion::bar(NodeId node, std::string_view cause, Time now) {
   History& history = nodes_[node];
-  if (now - history.barred_until > 10 * kMemory) history.bars = 0;
-  const Duration length = kFirstBar * (1 << std::min(history.bars++, kMostDoublings));
+  const Duration first = kFirstBar + kRebuildingsInABar * rebuilding_time_(node);
+  if (now - history.barred_until > std::max(10 * kMemory, 10 * first)) history.bars = 0;
+  const Duration length =
+      std::min(first * (1 << std::min(history.bars++, kMostDoublings)), kLongestBar);
   history.barred_until = now + length;
   history.slow_windows = 0;
   spdlog::warn("node {} {}, so it gets no tiles for {:.0f} s", node, cause, to_seconds(length));
+  return length;
 }
 
 }  // namespace tidecp::leader

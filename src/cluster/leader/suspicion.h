@@ -25,7 +25,11 @@ fragments::NodeSet find_lossy(const Reports& reports, const fragments::NodeSet& 
 fragments::NodeSet find_starved(const Reports& reports, const fragments::NodeSet& voters,
                                 std::span<const NodeId> workers);
 
-// About how long the others would take to rebuild that node's tiles.
+// Of a lost node's cell, in all: journal/write-once.md measured 50 to 160 ns.
+inline constexpr Duration kRebuildingPerCell = 100ns;
+
+// About how long the others would take to rebuild that node's tiles, and to do again what is not
+// published.
 Duration rebuilding_time(const ledger::State& state, NodeId node);
 
 // Of the workers that have any. Until there is a version, all that are not spared count alike.
@@ -60,8 +64,9 @@ class Suspicion {
   void watch_stall(const Reports& reports, std::span<const NodeId> workers,
                    absl::FunctionRef<TileCounts()> count, bool stalled, Time now);
 
-  // Each bar of a node lasts twice as long as its last.
-  void bar(NodeId node, std::string_view cause, Time now);
+  // A bar lasts some times as long as it costs, and twice as long as that node's last. Returns its
+  // length.
+  Duration bar(NodeId node, std::string_view cause, Time now);
 
  private:
   struct Stall {

@@ -29,7 +29,7 @@ struct PleaseAdmitMore {
 
   AttemptNumber attempt = 0;
   StripeNumber after = 0;  // Only while this is the last stripe admitted.
-  // The leader waits until no offer has come for this long, or until it has so many entries.
+  // The leader waits until an offer has waited this long, or until it has so many entries.
   wire::Added<std::optional<double>> pause_seconds;
   wire::Added<std::optional<uint64_t>> least_entries;
 };

@@ -33,7 +33,7 @@ struct Progress {
   size_t stored_labels = 0;
   size_t dead_labels = 0;  // Stored ones that the first refresh after an upgrade will shed.
 
-  PaceMemory pace;
+  std::pair<ledger::AttemptNumber, PaceMemory> pace;  // Of the last step that it has heard.
   std::optional<Time> surveyed_at;  // The end of the last full survey, or else its first attempt.
 
   bool recovering = false;

@@ -41,6 +41,17 @@ void note_evenness(std::span<const Tally> tallies, partition::Evenness& evenness
 Rounds::Rounds(const Attempt& attempt, net::PeerTeam& team, Progress& progress, Share share)
     : worker_{attempt, team, progress, std::move(share)} {}
 
+// Collective. The root may have restarted, or have sat out the last attempts.
+PaceMemory Rounds::newest_pace() {
+  const auto own = locked(env_, [this]() LOCKED { return progress_.pace; });
+  const auto decode = [](BytesView bytes) { return wire::decode<decltype(Progress::pace)>(bytes); };
+  const auto newer = [&](Bytes one, Bytes other) {
+    return decode(other).first > decode(one).first ? other : one;
+  };
+  const Bytes newest = team_.reduce(wire::encode(own), newer);
+  return team_.is_root() ? decode(newest).second : PaceMemory();
+}
+
 void Rounds::run() {
   share_.has_old_summary = false;  // The recovery has taken another worker's.
   note_share();
@@ -86,8 +97,9 @@ void Rounds::take(const Step& step, bool is_first) {
   const bool changed_later = ask_kinds(&JobKind::after_round, step);
   changed |= changed_later;
 
-  if (worker_.gate_closed() || pieces > 0)
-    refreshes_.set_priority(tally.arrived, surveys_.is_late());
+  if (has_round) last_round_entries_ = tally.arrived;
+  refreshes_.set_priority(last_round_entries_, checks_.running_since().has_value(),
+                          surveys_.is_late());
   std::optional<Early> early = std::exchange(early_, {});
   if (changed_later || (early && early->calls != team_.calls())) early.reset();
   is_staged_ &= !changed;
@@ -109,7 +121,7 @@ void Rounds::take(const Step& step, bool is_first) {
     const Duration took = env_.now() - started_at;
     progress_.round_time += took;
     progress_.busy_time += took - (team_.waited() - waited_before);
-    progress_.pace = step.pace;
+    progress_.pace = {attempt_.number, step.pace};
     progress_.refreshing_since =
         refreshes_.is_running() ? refreshes_.running_since() : checks_.running_since();
     if (!team_.is_root()) return;

@@ -31,6 +31,7 @@ class Rounds {
     uint64_t calls;  // Of the team, once that sum is done. Any further call may change some rows.
   };
 
+  PaceMemory newest_pace();
   Step await_step() LOCKED;
   void take(const Step& step, bool is_first);
   bool ask_kinds(bool (JobKind::*part)(const Step&), const Step& step);
@@ -47,6 +48,7 @@ class Rounds {
   Share& share_ = worker_.share;
   bool unpublished_ = true;  // On the root: whether the share differs from the latest version.
   bool is_staged_ = false;   // The share is as it was last staged.
+  uint64_t last_round_entries_ = 0;  // This worker's.
   DeadLabels dead_labels_;
   tensor::ImprintKeeper imprint_;
   Staging staging_{worker_};
@@ -67,9 +69,7 @@ class Rounds {
   const std::array<JobKind*, 9> kinds_{&saves_,     &surveys_, &verifications_,
                                        &flushes_,   &checks_,  &copies_,
                                        &refreshes_, &window_,  &rebalances_};
-  Scheduler scheduler_ GUARDED{attempt_, kinds_, locked(env_, [this]() LOCKED {
-                                 return progress_.pace;
-                               })};  // Only the root's decides.
+  Scheduler scheduler_ GUARDED{attempt_, kinds_, newest_pace()};  // Only the root's decides.
 };
 
 }  // namespace tidecp::engine

@@ -12,6 +12,7 @@ struct Policy {
   // less than the second makes no backlog, even of senders with little in flight.
   double full = 0.75;
   double trickle = 0.125;
+  double trickle_of_tensor = 0.25;  // This share of the tensor is none, however many workers wait.
 
   // A version takes batches for so many times as long as it then takes to open the gate. In a load,
   // the same multiple of the load's age is a bound too.
@@ -72,17 +73,24 @@ int Pace::Pressure::eased_spans(Duration span, uint64_t tensor) {
 }
 
 void Pace::observe(const Facts& facts) {
+  const std::optional<uint64_t> awaited = worth_a_new_refresh();
   const Facts before = std::exchange(facts_, facts);
   if (facts_.refresh == 0s) facts_.refresh = before.refresh;
   if (before.version != 0) follow_credit(before);
   if (before.is_held) turn_.held += facts.now - before.now;
-  if (backlog_ && is_over(before)) backlog_.reset();
+  if (backlog_ && is_over(before)) {
+    if (puts_off_model() && has_paused()) turn_.paused = backlog_;
+    backlog_.reset();
+  }
   if (facts.version != before.version) {
     last_hold_ = turn_.held;
     published_ += before.pending;
     turn_ = {};
   }
+  if (const auto load = std::exchange(resumed_, {})) resume(*load);
   if (!turn_.began && facts.pending > 0) turn_.began = facts.now;
+  // The leader may have gone by an earlier invitation, which asked for less.
+  if (awaited && facts.version == before.version && 2 * facts.unstored >= *awaited) go_on_loading();
   follow_backlog();
   follow_hold(before);
   if (should_put_off()) {
@@ -92,10 +100,35 @@ void Pace::observe(const Facts& facts) {
   }
 }
 
-// A feed that has just needed a load has not shown that it can do without.
+PaceMemory Pace::memory() const {
+  PaceMemory memory{credit_, facts_.refresh};
+  if (is_load()) {
+    memory.load = {facts_.now - backlog_->began, backlog_->least_pause, facts_.version,
+                   facts_.now - turn_.began.value_or(facts_.now), turn_.put_off};
+  }
+  return memory;
+}
+
+// The recovery's time is left out. Senders were turned away meanwhile, and take a while to come
+// back.
+void Pace::resume(const PaceMemory::Load& load) {
+  const Time now = facts_.now;
+  backlog_ = {.began = now - load.age,
+              .fed_at = now + kPolicy.longest_hold,
+              .least_pause = load.least_pause,
+              .is_load = true};
+  if (load.version != facts_.version || facts_.pending == 0) return;
+  turn_.began = now - load.taken;
+  turn_.put_off = load.put_off;
+}
+
+// A version that refuses batches has not kept up, however little it has taken. A feed that has just
+// needed a load has not shown that it can do without.
 void Pace::follow_credit(const Facts& before) {
   const Duration passed = facts_.now - before.now;
-  if (before.is_starved) {
+  if (before.turns_away) {
+    credit_ -= passed + std::exchange(unjudged_, {});
+  } else if (before.is_starved) {
     credit_ += passed;
   } else if (has_lasted() || (backlog_ && before.is_held && is_full(before.pending))) {
     credit_ -= passed;
@@ -112,7 +145,8 @@ void Pace::follow_credit(const Facts& before) {
 void Pace::follow_backlog() {
   const Time now = facts_.now;
   if (!backlog_) {
-    if (facts_.unstored < share(kPolicy.trickle) || turn_.put_off != PutOff::kNotYet) return;
+    if ((facts_.unstored < trickle() && !facts_.turns_away) || turn_.put_off != PutOff::kNotYet)
+      return;
     backlog_ = {.began = now,
                 .published = published_,
                 .earlier = std::max(facts_.nonzeros, published_),
@@ -125,11 +159,13 @@ void Pace::follow_backlog() {
 
 bool Pace::has_lasted() const { return backlog_ && published_ > backlog_->published; }
 
+bool Pace::has_paused() const { return facts_.now - backlog_->fed_at >= longest_pause(); }
+
 bool Pace::is_over(const Facts& before) {
   Backlog& backlog = *backlog_;
   const Time now = facts_.now;
   if (!before.is_starved) backlog.fed_at = std::max(backlog.fed_at, now);
-  if (now - backlog.fed_at >= longest_pause()) return true;
+  if (has_paused()) return true;
   if (facts_.version != before.version) {
     // Senders that were turned away during a long hold take a while to come back.
     if (turn_.held > kPolicy.longest_hold) backlog.fed_at = now + kPolicy.longest_hold;
@@ -168,13 +204,44 @@ uint64_t Pace::share(double of_admission) const {
   return std::ceil(of_admission * facts_.full_admission);
 }
 
+// Senders do not grow with the cluster, and a small tensor needs a refresh for far less than a
+// large cluster could take.
+uint64_t Pace::trickle() const {
+  const uint64_t of_all = share(kPolicy.trickle);
+  return std::clamp<uint64_t>(kPolicy.trickle_of_tensor * facts_.nonzeros,
+                              (of_all + facts_.workers - 1) / facts_.workers, of_all);
+}
+
 bool Pace::is_full(uint64_t entries) const { return entries >= share(kPolicy.full); }
 
 bool Pace::is_worth_sharing(Duration cost) const { return rest_ * cost >= kPolicy.noticeable; }
 
 // The longer a backlog was, the less a pause means.
 Duration Pace::longest_pause() const {
-  return std::clamp<Duration>((facts_.now - backlog_->began) / 20, 1s, 10s);
+  return std::max(std::min<Duration>((facts_.now - backlog_->began) / 20, 10s),
+                  backlog_->least_pause);
+}
+
+// A version may begin its refresh just before a load's senders are back, or just before their
+// batches are stored. With so many entries, those would lose more by waiting for that refresh than
+// the version's own lose by its starting again.
+std::optional<uint64_t> Pace::worth_a_new_refresh() const {
+  const bool is_of_load = turn_.paused || (is_load() && turn_.put_off == PutOff::kNotYet);
+  if (!is_of_load || !turn_.first_held || !facts_.awaits_refresh || turn_.was_refreshed ||
+      facts_.version == 1 || facts_.refresh < kPolicy.noticeable) {
+    return std::nullopt;
+  }
+  const double done = to_seconds(facts_.now - *turn_.first_held) / to_seconds(facts_.refresh);
+  return std::max<uint64_t>(2 * done * facts_.pending, trickle());
+}
+
+void Pace::go_on_loading() {
+  if (turn_.paused) {
+    backlog_ = turn_.paused;
+    backlog_->least_pause = std::min(2 * (facts_.now - backlog_->fed_at), kPolicy.first_wait);
+    backlog_->fed_at = facts_.now;
+  }
+  turn_ = {.began = turn_.began, .put_off = PutOff::kNow};
 }
 
 bool Pace::should_put_off() const {
@@ -184,10 +251,9 @@ bool Pace::should_put_off() const {
   if (turn_.put_off == PutOff::kNotYet) {
     // A version that has begun to wait goes on with that, unless a load dwarfs what it had then.
     const bool is_worth_it =
-        turn_.first_held
-            ? facts_.pending >= kPolicy.dwarfing * turn_.first_held_entries
-            : (facts_.refresh == 0s || is_worth_sharing(facts_.refresh)) &&
-                  (facts_.pending >= share(kPolicy.trickle) || facts_.now < backlog_->fed_at);
+        turn_.first_held ? facts_.pending >= kPolicy.dwarfing * turn_.first_held_entries
+                         : (facts_.refresh == 0s || is_worth_sharing(facts_.refresh)) &&
+                               (facts_.pending >= trickle() || facts_.now < backlog_->fed_at);
     if (!is_worth_it) return false;
   }
   // The next refresh will take longer than the last by as much as the tensor has grown.
@@ -202,11 +268,12 @@ bool Pace::should_put_off() const {
 
 std::optional<Pace::Invitation> Pace::invitation() const {
   if (puts_off_model()) return Invitation{share(kPolicy.trickle), longest_pause() / 5};
+  if (const auto least = worth_a_new_refresh()) return Invitation{*least};
   if (turn_.put_off == PutOff::kOver || facts_.version == 1) return std::nullopt;
   // The refresh of a small tensor must not hold up the load behind it.
   if (const uint64_t dwarfing = kPolicy.dwarfing * turn_.first_held_entries;
       facts_.is_held && dwarfing <= facts_.full_admission && turn_.setbacks == 0) {
-    return Invitation{std::max(dwarfing, share(kPolicy.trickle))};
+    return Invitation{std::max(dwarfing, trickle())};
   }
   const Duration cost = std::max(facts_.opening, last_hold_);
   if (!turn_.began || turn_.first_held || !is_full(facts_.unstored) || !is_worth_sharing(cost) ||

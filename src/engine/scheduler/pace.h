@@ -21,6 +21,7 @@ class Pace {
     uint64_t unstored = 0;        // and those of them that await a round.
     uint64_t nonzeros = 0;        // Of the latest version.
     uint64_t full_admission = 0;  // In entries.
+    size_t workers = 1;
     uint64_t gate_entries = 0;    // About so many close a gate that has just opened.
     Duration opening{};           // What the check, or else the refresh, that opens it takes.
     Duration refresh{};           // What a full refresh takes.
@@ -28,22 +29,26 @@ class Pace {
     bool is_held = false;         // The gate is closed, and a job is under way to open it.
     bool awaits_refresh = false;  // No check can open it.
     bool is_starved = false;      // The rounds wait for nothing but batches.
+    bool turns_away = false;      // Batches are refused until the version comes.
     bool outgrew_window = false;  // More time bins are stored than retention keeps.
   };
 
   // What the leader is asked to add to the version.
   struct Invitation {
     uint64_t least_entries = 0;
-    std::optional<Duration> silence;  // After this long with no offer, any amount will do.
+    std::optional<Duration> longest_wait;  // Once an offer has waited so long, any amount will do.
   };
 
   // In a load, rounds get up to `rest` times as long as full refreshes.
   explicit Pace(int rest, PaceMemory memory = {})
-      : rest_(rest), facts_{.refresh = memory.refresh}, credit_(memory.credit) {}
+      : rest_(rest),
+        facts_{.refresh = memory.refresh},
+        credit_(memory.credit),
+        resumed_(memory.load) {}
 
   void observe(const Facts& facts);
 
-  PaceMemory memory() const { return {credit_, facts_.refresh}; }
+  PaceMemory memory() const;
 
   // Whether batches come faster than versions take them.
   bool is_backlogged() const { return backlog_.has_value(); }
@@ -51,8 +56,7 @@ class Pace {
   // Whether that backlog is so long, or so large, that nobody would want the versions within it.
   bool is_load() const { return backlog_ && backlog_->is_load; }
 
-  // Whether rounds should only store cells for now, and leave the model to a later refresh. Each
-  // version has at most one such spell.
+  // Whether rounds should only store cells for now, and leave the model to a later refresh.
   bool puts_off_model() const { return turn_.put_off == PutOff::kNow; }
 
   // For a version whose gate is closed, or will be after the round that is starting.
@@ -82,14 +86,13 @@ class Pace {
 
   struct Backlog {
     Time began;
-    uint64_t published = 0;  // The entries before it,
-    uint64_t earlier = 0;    // or the nonzeros if those were more.
-    Time fed_at;             // When senders were last known to have more.
+    uint64_t published = 0;     // The entries before it,
+    uint64_t earlier = 0;       // or the nonzeros if those were more.
+    Time fed_at;                // When senders were last known to have more.
+    Duration least_pause = 1s;  // A shorter one says nothing of its end.
     Pressure pressure;
     bool is_load = false;
   };
-
-  enum class PutOff : uint8_t { kNotYet, kNow, kOver };
 
   // The next version's history.
   struct Turn {
@@ -102,15 +105,21 @@ class Pace {
     int setbacks = 0;  // Its holds that have ended with more pending than they began with.
     bool was_refreshed = false;  // It has waited for a refresh to its end.
     PutOff put_off = PutOff::kNotYet;
+    std::optional<Backlog> paused;  // The load whose pause has ended that spell.
   };
 
+  void resume(const PaceMemory::Load& load);
   void follow_credit(const Facts& before);
+  bool has_paused() const;
   bool is_over(const Facts& before);
   void follow_backlog();
   void follow_hold(const Facts& before);
+  std::optional<uint64_t> worth_a_new_refresh() const;
+  void go_on_loading();
   bool should_put_off() const;
   bool has_lasted() const;  // Whether the backlog has outlasted a version.
   uint64_t share(double of_admission) const;
+  uint64_t trickle() const;
   bool is_full(uint64_t entries) const;
   bool is_worth_sharing(Duration cost) const;
   Duration longest_pause() const;
@@ -119,8 +128,9 @@ class Pace {
   const int rest_;
   Facts facts_;
   std::optional<Backlog> backlog_;
-  Duration credit_;         // See PaceMemory.
-  Duration unjudged_{};     // Of the next version's time.
+  Duration credit_;                          // See PaceMemory.
+  std::optional<PaceMemory::Load> resumed_;  // Until the first facts.
+  Duration unjudged_{};                      // Of the next version's time.
   bool has_eased_ = false;  // The last load seemed to, and no long calm has proved that right.
   uint64_t published_ = 0;  // In entries.
   Turn turn_;

@@ -162,6 +162,60 @@ TEST_F(PaceTest, ALoadOutlastsTheAbsenceOfSendersThatWereTurnedAway) {
   EXPECT_FALSE(pace_.puts_off_model());
 }
 
+TEST_F(PaceTest, ALoadGoesOnInTheNextAttemptForAsLongAsItWouldHave) {
+  while (!pace_.is_load()) version_under_pressure();
+  for (int i = 0; i < 100; ++i) round(kFull);
+  Pace next(8, pace_.memory());
+  const auto in_next_attempt = [&] {
+    Pace::Facts facts = facts_;
+    facts.now += 1h;  // Another root has another clock.
+    next.observe(facts);
+    return next.puts_off_model();
+  };
+  for (int i = 0; pace_.puts_off_model(); ++i, round(kFull)) ASSERT_TRUE(in_next_attempt()) << i;
+  EXPECT_FALSE(in_next_attempt());
+  EXPECT_TRUE(next.is_load());
+}
+
+TEST_F(PaceTest, ALoadThatOnlyPausedGoesOnAndIsThenGivenLongerPauses) {
+  facts_.nonzeros = 0;
+  round(kFull);
+  starve(1s);
+  hold(true, true);
+  pass(1s);
+  ASSERT_FALSE(pace_.puts_off_model());
+  EXPECT_EQ(pace_.invitation().value_or(Pace::Invitation()).least_entries, kFull / 5);
+  round(kFull);
+  hold(false, true);
+  starve(3s);
+  EXPECT_TRUE(pace_.puts_off_model());
+  pass(1s);
+  EXPECT_FALSE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, ALoadNeedNotFillTheRoundsOfALargeCluster) {
+  facts_.workers = 1000;
+  facts_.full_admission = 1000 * kFull;
+  facts_.nonzeros = kFull;
+  for (int i = 0; i < 8; ++i) round(kFull);
+  EXPECT_TRUE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, VersionsThatKeepRefusingBatchesGiveWayToALoad) {
+  for (int version = 0; version < 5; ++version) {
+    round(10);
+    hold(true, true);
+    facts_.turns_away = true;
+    pass(0s);
+    pass(facts_.refresh);
+    facts_.turns_away = false;
+    ++facts_.refreshes;
+    publish(0);
+  }
+  round(10);
+  EXPECT_TRUE(pace_.puts_off_model());
+}
+
 TEST_F(PaceTest, ALoadIsInvitedPastTheRefreshOfATensorThatItWouldDwarf) {
   facts_.nonzeros = 10;
   round(10);

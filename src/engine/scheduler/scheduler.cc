@@ -64,6 +64,7 @@ void Scheduler::observe(const Plan& plan) {
        .unstored = state.catalog.entries(plan.share.through, state.catalog.last()),
        .nonzeros = state.latest() != nullptr ? state.latest()->figures.nonzeros : 0,
        .full_admission = attempt_.version_entries(),
+       .workers = attempt_.workers->size(),
        .gate_entries = entries_that_close_gate(plan.share.model.summary),
        .opening = cp::can_check(plan.share.model) ? jobs.check_time : jobs.refresh_time,
        .refresh = jobs.refresh_time,
@@ -71,6 +72,7 @@ void Scheduler::observe(const Plan& plan) {
        .is_held = is_held,
        .awaits_refresh = jobs.awaits_refresh || jobs.copying,
        .is_starved = !is_held && !(jobs.saving && jobs.log_is_too_long) && !plan.lacks_stripes(),
+       .turns_away = state.overload.queue_entries(state).has_value(),
        .outgrew_window = jobs.outgrew_window});
 }
 
@@ -124,7 +126,7 @@ void Scheduler::invite(const Step& step, std::optional<Pace::Invitation> invitat
   if (invitation) {
     request.after = step.through;
     request.least_entries = {invitation->least_entries};
-    if (invitation->silence) request.pause_seconds = {to_seconds(*invitation->silence)};
+    if (invitation->longest_wait) request.pause_seconds = {to_seconds(*invitation->longest_wait)};
   }
   attempt_.site.rpc.send(*leader, request);
 }

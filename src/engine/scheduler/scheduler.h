@@ -8,7 +8,7 @@ namespace tidecp::engine {
 // and tells the leader what to admit. One for each attempt. Use it under the node's lock.
 class Scheduler {
  public:
-  // Borrows the first two. `pace` is that of the last step which this node has heard.
+  // Borrows the first two. `pace` is that of the last step before this attempt.
   Scheduler(const Attempt& attempt, std::span<JobKind* const> kinds, PaceMemory pace)
       : attempt_(attempt), kinds_(kinds), pace_(attempt.site.options.refresh_rest, pace) {}
 

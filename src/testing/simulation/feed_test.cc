@@ -11,6 +11,7 @@ class Feed : public Scenario, public testing::WithParamInterface<Duration> {
  protected:
   static constexpr uint64_t kBatchEntries = 20;
   static constexpr int kSenders = 40;
+  static constexpr uint64_t kRoundEntries = 50;
 
   // Rounds that also solve the model cannot keep up with such a feed. So the cluster tries those
   // for a while, takes the rest in without them, and then needs up to two refreshes.
@@ -51,13 +52,20 @@ class Feed : public Scenario, public testing::WithParamInterface<Duration> {
     EXPECT_LT(feed_for(2 * usual_lag()), usual_lag());
   }
 
+  // Each batch is about so long on its way, as if it took that long to store.
+  void start_load(uint64_t round_entries = kRoundEntries, Duration way = {}) {
+    way_ = way;
+    start_cluster(round_entries);
+    due_ = UINT64_MAX;
+  }
+
   void TearDown() override { stop_cluster(); }
 
  private:
-  void start_cluster() {
+  void start_cluster(uint64_t round_entries = kRoundEntries) {
     Plan plan = calm_plan(3);
-    plan.options.engine.round_entries = 50;
-    plan.options.queue_entries = 200;
+    plan.options.engine.round_entries = round_entries;
+    plan.options.queue_entries = 4 * round_entries;
     plan.options.engine.strategy =
         partition::Strategy::kNaive;  // Moves would take as long as refreshes.
     plan.compute = 2ms;
@@ -77,15 +85,16 @@ class Feed : public Scenario, public testing::WithParamInterface<Duration> {
     trial_.reset();  // The clients' record lacks these batches.
   }
 
-  // Two services, each with its own clients.
-  static tensor::Entries batch(uint64_t seq) {
+  // Two services, each with its own clients. In a load, ever busier ones take their place.
+  tensor::Entries batch(uint64_t seq) const {
+    const uint64_t era = due_ == UINT64_MAX ? std::bit_width(seq * seq) : 0;
     tensor::Entries entries(flows::kFlowModes);
     for (uint64_t i = 0; i < kBatchEntries; ++i) {
       const uint64_t draw = mix(seq * kBatchEntries + i);
       const uint64_t client = draw % 200;
-      entries.append({{0, client},
+      entries.append({{era, client},
                       {0, client % 2 + 2 * (draw / 200 % 3)},
-                      {0, client % 2},
+                      {era, client % 2},
                       {0, 3600 * (499'000 + seq / 500)}},
                      1);
     }
@@ -100,8 +109,10 @@ class Feed : public Scenario, public testing::WithParamInterface<Duration> {
       }
       const uint64_t seq = sent_++;
       const auto put = [&](node::Node& node) { node.batches().put("p", seq, batch(seq)); };
-      for (uint64_t turn = seq; !is_over_ && cluster().ask(turn % 3, put); ++turn)
-        world().run_for(1s);
+      for (uint64_t turn = seq; !is_over_; ++turn, world().run_for(1s)) {
+        if (way_ > 0s) world().run_for(way_ / 2 + Duration(mix(turn) % way_.count()));
+        if (!cluster().ask(turn % 3, put)) break;
+      }
     }
     --senders_;
   }
@@ -109,6 +120,7 @@ class Feed : public Scenario, public testing::WithParamInterface<Duration> {
   uint64_t published() { return state().latest() != nullptr ? state().latest()->batches : 0; }
 
   double rate_ = 0;  // In batches a second.
+  Duration way_{};
   double fed_ = 0;
   uint64_t due_ = 0;
   uint64_t sent_ = 0;
@@ -138,8 +150,36 @@ TEST_P(Feed, CatchesUpAfterAnOutage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Refreshes, Feed, testing::Values(500ms));
-// Known issue: K13.
-INSTANTIATE_TEST_SUITE_P(DISABLED_LongRefreshes, Feed, testing::Values(6s));
+INSTANTIATE_TEST_SUITE_P(LongRefreshes, Feed, testing::Values(6s));
+
+using Load = Feed;
+
+// The root comes back with no memory, and the second node does not come back.
+TEST_P(Load, NeedsNoRefreshForAFailure) {
+  start_load();
+  ASSERT_TRUE(world().run_until([&] { return state().latest_version() == 1; }, 5min, 10ms));
+  world().run_for(5s);
+  for (const NodeId node : {0, 2}) {
+    const ledger::AttemptNumber attempt = state().work.attempt;
+    cluster().stop(node);
+    if (node == 0) cluster().start(node);
+    ASSERT_TRUE(world().run_until([&] { return state().work.attempt != attempt; }, 10s, 10ms));
+    const uint64_t batches = state().batches.count + 500;
+    ASSERT_TRUE(world().run_until([&] { return state().batches.count > batches; }, 5min, 10ms));
+    EXPECT_EQ(state().latest_version(), 1);
+  }
+}
+
+// As on 1,000 nodes, all that the senders have in flight is a small part of a full admission.
+TEST_P(Load, WhoseBatchesAreSlowToStoreKeepsItsSendersBusy) {
+  constexpr Duration kWay = 3s;
+  constexpr Duration kSpan = 5min;
+  start_load(/*round_entries=*/3000, kWay);
+  world().run_for(kSpan);
+  EXPECT_GT(state().batches.count, kSenders * (kSpan / kWay) / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(LongRefreshes, Load, testing::Values(6s));
 
 }  // namespace
 }  // namespace tidecp::simulation

@@ -91,6 +91,36 @@ TEST_F(HalfBroken, ANodeBehindASlowLinkIsLeftOut) {
   }
 }
 
+TEST_F(HalfBroken, ANodeThatIsPromptOnlyNowAndThenIsNotTakenBack) {
+  found_under_load(5);
+  const NodeId far = followers(1).front();
+  const auto is_back = [&] { return state().is_worker(far); };
+  world().fabric().delay(far, 1s);
+  ASSERT_TRUE(leaves_out({far}, 60s));
+  for (int turn = 0; turn < 5; ++turn) {
+    EXPECT_FALSE(world().run_until(is_back, 15s));
+    world().fabric().heal();
+    EXPECT_FALSE(world().run_until(is_back, 14s));
+    world().fabric().delay(far, 1s);
+  }
+  world().fabric().heal();
+  EXPECT_TRUE(world().run_until(is_back, 60s));
+}
+
+TEST_F(HalfBroken, ANodeThatIsBackBeforeItsTilesAreRebuiltKeepsThem) {
+  found(5);
+  const NodeId paused = followers(1).front();
+  const size_t tiles = state().tiles_of(paused);
+  const Version version = state().latest_version();
+  for (const NodeId node : cluster().members()) cluster().machine(node).conditions().compute = 50ms;
+  cluster().machine(paused).pause();
+  ASSERT_TRUE(world().run_until([&] { return !state().is_worker(paused); }, 5s, 10ms));
+  cluster().machine(paused).resume();
+  ASSERT_TRUE(world().run_until([&] { return state().latest_version() > version; }, 60s, 10ms));
+  EXPECT_EQ(state().tiles_of(paused), tiles);
+  for (const NodeId node : cluster().members()) cluster().machine(node).conditions() = {};
+}
+
 TEST_F(HalfBroken, ANodeWhoseDiskHangsIsLeftOutUntilItWorks) {
   found_under_load(3);
   const NodeId stuck = followers(1).front();
