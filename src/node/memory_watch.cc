@@ -146,9 +146,9 @@ void MemoryWatch::look() {
   const double tensor = tensor_price(shares);
   // The work of a recovery must leave room for the share that is coming.
   if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
-  price_of_ledger_ =
-      policy.ledger_copies * (finding_bytes_ + priced_bytes(state_.cursors, spill_room_bytes_)) +
-      price_of_ids(state_.batches) + price_of_networks(state_.networks);
+  price_of_ledger_ = policy.ledger_copies * (finding_bytes_ + state_.patterns.list->bytes() +
+                                             priced_bytes(state_.cursors, spill_room_bytes_)) +
+                     price_of_ids(state_.batches) + price_of_networks(state_.networks);
   spill::set_ceilings(plan_.ceilings(price_));
   const double fixed = policy.empty_node_bytes;
   needed_bytes_ = options_.memory_limit_bytes *

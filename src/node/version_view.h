@@ -26,6 +26,7 @@ class VersionView final : public serve::View {
   serve::Cells cells(const std::vector<std::vector<Key>>& among, size_t limit,
                      const std::optional<std::vector<Key>>& after) const override;
   const findings::Book& findings() const override;
+  Shared<patterns::List> patterns() const override { return patterns_; }
 
  private:
   class Pages;
@@ -39,6 +40,7 @@ class VersionView final : public serve::View {
   const std::shared_ptr<const serve::VersionInfo> info_;
   mutable std::optional<Shared<findings::Book>> findings_
       GUARDED;  // Unset until stored ones are read.
+  const Shared<patterns::List> patterns_;
   const Time learnt_at_;
   const bool confirmed_;
   const flows::Notation notation_;

@@ -28,6 +28,8 @@ class FindingFilter {
   // Null unless the caller is bound to sites, to which it then keeps all that it shows.
   const FindingScope* scope() const { return scope_ ? &*scope_ : nullptr; }
 
+  const EndFilter::Sets& host_sets() const { return sets_; }
+
   // Throws kInvalid likewise, before any wait for a version.
   static void check(const Call& call) { static_cast<void>(FindingFilter(call, {}, {})); }
 

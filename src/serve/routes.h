@@ -53,6 +53,7 @@ Routes factor_routes(const Services& services);
 Routes component_routes(const Services& services);
 Routes hour_routes(const Services& services);
 Routes finding_routes(const Services& services);
+Routes pattern_routes(const Services& services);
 Routes known_good_routes(const Services& services);
 Routes query_routes(const Services& services);
 Routes decompose_routes(const Services& services);

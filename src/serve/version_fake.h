@@ -93,6 +93,7 @@ class FakeView final : public View, public std::enable_shared_from_this<FakeView
   }
 
   const findings::Book& findings() const override { return book_; }
+  Shared<patterns::List> patterns() const override { return {}; }
 
  private:
   void list(findings::Kind kind, Key src, Key dst, Version born) {

@@ -16,6 +16,7 @@
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/version.h"
 #include "findings/book/book.h"
+#include "findings/patterns/list.h"
 #include "flows/notation.h"
 
 namespace tidecp::serve {
@@ -136,6 +137,7 @@ class View {
 
   // The findings of this version among others.
   virtual const findings::Book& findings() const = 0;
+  virtual Shared<patterns::List> patterns() const = 0;  // Likewise.
 };
 
 }  // namespace tidecp::serve

@@ -1,4 +1,4 @@
-tidecp_folder(ledger USES access consensus fragments partition versions findings_rules sealed)
+tidecp_folder(ledger USES access consensus fragments partition versions findings_rules findings_patterns sealed)
 file(GLOB formats CONFIGURE_DEPENDS formats/*.cc)
 target_sources(ledger PRIVATE ${formats})
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)

@@ -155,6 +155,7 @@ void adapt(State& backup, const Settings& settings, const std::vector<NodeId>& w
   adapt_history(backup.history);
   backup.kept = {};
   backup.findings.forget_expired(backup);
+  backup.patterns.forget_expired(backup);
 }
 
 // The cluster's own tokens stay as they are, since one of them may be running the restore.

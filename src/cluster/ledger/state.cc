@@ -138,7 +138,9 @@ void State::on(const Entry& entry, const Advance& advance) {
   for (const Version version : advance.expire) {
     if (versions.expire(version)) kept.versions.erase(version);
   }
-  if (!advance.expire.empty()) findings.forget_expired(*this);
+  if (advance.expire.empty()) return;
+  findings.forget_expired(*this);
+  patterns.forget_expired(*this);
 }
 
 void State::on(const Entry& /*entry*/, const Checkpoint& checkpoint) {

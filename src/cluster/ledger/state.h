@@ -34,6 +34,7 @@ struct State {
   ArrivalBook arrivals;
   NetworkBook networks;
   SensorBook sensors;
+  PatternBook patterns;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

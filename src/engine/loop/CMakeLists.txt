@@ -1,1 +1,1 @@
-tidecp_folder(engine_loop USES engine_jobs)
+tidecp_folder(engine_loop USES engine_patterns)

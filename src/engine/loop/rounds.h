@@ -9,6 +9,7 @@
 #include "engine/jobs/window_moves.h"
 #include "engine/loop/staging.h"
 #include "engine/model/dead_labels.h"
+#include "engine/patterns/pattern_searches.h"
 #include "engine/scheduler/scheduler.h"
 #include "tensor/cells/imprint.h"
 
@@ -57,6 +58,7 @@ class Rounds {
 
   Saves saves_{worker_};
   SurveyJobs surveys_{worker_};
+  PatternSearches patterns_{worker_};
   Verifications verifications_{worker_};
   FileCopies copies_{worker_};
   Flushes flushes_{worker_};
@@ -65,10 +67,10 @@ class Rounds {
   Rebalances rebalances_{worker_};
   WindowMoves window_{worker_, saves_, refreshes_, rebalances_};
 
-  // The first three start from the share as the last step left it.
-  const std::array<JobKind*, 9> kinds_{&saves_,     &surveys_, &verifications_,
-                                       &flushes_,   &checks_,  &copies_,
-                                       &refreshes_, &window_,  &rebalances_};
+  // The first four start from the share as the last step left it.
+  const std::array<JobKind*, 10> kinds_{&saves_,   &surveys_,   &patterns_, &verifications_,
+                                        &flushes_, &checks_,    &copies_,   &refreshes_,
+                                        &window_,  &rebalances_};
   Scheduler scheduler_ GUARDED{attempt_, kinds_, newest_pace()};  // Only the root's decides.
 };
 

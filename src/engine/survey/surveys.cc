@@ -66,6 +66,11 @@ uint64_t covered_batches(const ledger::State& state) {
 
 }  // namespace
 
+findings::Terms current_terms(const Attempt& attempt, Team& team, const tensor::CellStore& store) {
+  Proposal own = locked(attempt.env(), [&]() LOCKED { return proposal_of(attempt); });
+  return agree_on_terms(attempt, team, std::move(own), store);
+}
+
 void Surveys::note_changes(const tensor::Cells& changes) {
   changes_.push(changes);
   room_for_changes_ -= static_cast<int64_t>(changes.pieces());

@@ -10,6 +10,9 @@
 
 namespace tidecp::engine {
 
+// Collective. The terms that the root's ledger has now. Call it without the lock.
+findings::Terms current_terms(const Attempt& attempt, Team& team, const tensor::CellStore& store);
+
 // One worker's part in the surveys. A deep one may take minutes of spare time, so quick ones go on
 // beside it. Only a quick one records findings, and the next after a deep one records that too.
 class Surveys {

@@ -240,6 +240,7 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
     read.ended = cluster_.now();
     history_.reads.push_back(read);
     if (service.ledger().state().findings.lists(read.info.version)) note_events(read, *view);
+    note_patterns(*view);
     use(*view);
   });
   if (!error) return read.info;
@@ -266,6 +267,13 @@ std::optional<Document> Clients::open(NodeId node, Read read, Use use) {
         "a read failed oddly: {}", error->what());
   }
   return std::nullopt;
+}
+
+void Clients::note_patterns(const serve::View& view) {
+  const Version version = view.info().version;
+  const Bytes listed = wire::encode(view.patterns()->in(version));
+  require(history_.patterns.try_emplace(version, listed).first->second == listed,
+          "version {} has two lists of patterns", version);
 }
 
 void Clients::note_events(const Read& read, const serve::View& view) {

@@ -49,6 +49,7 @@ class Clients {
   void browse();
 
   std::optional<Document> open(NodeId node, Read read, Use use);
+  void note_patterns(const serve::View& view);
   void note_events(const Read& read, const serve::View& view);
   void read_factor(const serve::View& view, int mode);
   void read_row(const serve::View& view);

@@ -10,6 +10,7 @@ using findings::Event;
 
 TEST(Events, KeepTheirPromisesUnderRandomFaults) {
   std::set<Event::Type> types;
+  size_t with_patterns = 0;
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     Plan plan(seed);
     plan.attack_chance = 0.2;
@@ -17,7 +18,9 @@ TEST(Events, KeepTheirPromisesUnderRandomFaults) {
     EXPECT_NO_THROW(trial.play()) << seed;
     for (const Event& event : trial.clients.history().events.back().events.kept().all())
       types.insert(event.type);
+    with_patterns += trial.clients.history().patterns.rbegin()->second.size() > 1 ? 1 : 0;
   }
+  EXPECT_GT(with_patterns, 10);
   EXPECT_EQ(types.size(), Event::kTypeNames.size());
 }
 

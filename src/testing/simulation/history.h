@@ -120,7 +120,8 @@ struct History {
   std::vector<RowRead> rows;
   std::vector<ArchiveRead> archives;
   std::vector<Loss> losses;
-  std::vector<EventsRead> events;  // In the order in which they ended.
+  std::map<Version, Bytes> patterns;  // As each version first had them.
+  std::vector<EventsRead> events;     // In the order in which they ended.
 };
 
 }  // namespace tidecp::simulation

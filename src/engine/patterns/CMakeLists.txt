@@ -1,0 +1,1 @@
+tidecp_folder(engine_patterns USES engine_jobs findings_novelty)

@@ -1,0 +1,58 @@
+#include "engine/patterns/pattern_schedule.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidecp::engine {
+namespace {
+
+constexpr Duration kLongestRest = 4min;  // So that what is new shows within five minutes.
+constexpr Duration kLongestRestInLoad = 15min;
+constexpr Duration kLeastRest = 2s;
+
+// A fast feed is searched each time it has brought this share of the window, before that expires.
+constexpr double kGrowth = 0.25;
+constexpr Duration kLeastRestInGrowth = 10s;
+
+// A feed may have ended when it pauses. But some pause after each batch, so the searches of short
+// pauses have a budget.
+constexpr Duration kShortPause = 1s;
+constexpr Duration kLongPause = 45s;
+constexpr Duration kPauseBudget = 3s;
+constexpr Duration kMostCharged = 500ms;
+constexpr int kRestsForEachPaid = 2000;
+
+}  // namespace
+
+void PatternSchedule::note_round(uint64_t entries) {
+  entries_ += entries;
+  is_outdated_ = true;
+}
+
+void PatternSchedule::note_end(Duration took, bool was_recorded) {
+  ended_at_ = started_at_.value_or(Time()) + took;
+  is_outdated_ |= !was_recorded;
+  if (is_for_pause_) spent_in_pauses_ += std::min(took, kMostCharged);
+}
+
+bool PatternSchedule::take_start(const Situation& now) {
+  if (!started_at_) started_at_ = ended_at_ = now.now;
+  is_outdated_ |= std::exchange(stamp_, now.stamp) != now.stamp;
+  const Duration since_start = now.now - *started_at_;
+  const Duration rest = now.now - ended_at_;
+  if (!is_outdated_ || rest < kLeastRest || (now.loading && since_start < kLongestRestInLoad))
+    return false;
+  const bool has_grown = entries_ > 0 && entries_ >= kGrowth * now.nonzeros;
+  const bool is_due = since_start >= kLongestRest || now.quiet >= kLongPause ||
+                      (has_grown && rest >= kLeastRestInGrowth);
+  const Duration spent = std::max<Duration>(0s, spent_in_pauses_ - since_start / kRestsForEachPaid);
+  if (!is_due && (now.quiet < kShortPause || spent >= kPauseBudget)) return false;
+  is_for_pause_ = !is_due;
+  spent_in_pauses_ = spent;
+  started_at_ = now.now;
+  entries_ = 0;
+  is_outdated_ = false;
+  return true;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+
+namespace tidecp::engine {
+
+// When the root calls for a search for patterns. It reads no clock of its own accord.
+class PatternSchedule {
+ public:
+  struct Situation {
+    Time now;
+    uint64_t nonzeros = 0;
+    Duration quiet{};      // For how long no entries have come or waited.
+    bool loading = false;  // A backlog needs the processors.
+    uint64_t stamp = 0;    // It changes with the window and the known-good list.
+  };
+
+  void note_round(uint64_t entries);
+  void note_end(Duration took, bool was_recorded);
+
+  // Call it only while no search runs.
+  bool take_start(const Situation& now);
+
+ private:
+  std::optional<Time> started_at_;  // Of the last search, or else of the attempt.
+  Time ended_at_;
+  uint64_t entries_ = 0;  // Since the last began.
+  uint64_t stamp_ = 0;
+  bool is_outdated_ = true;
+  bool is_for_pause_ = false;
+  Duration spent_in_pauses_{};  // Less what has been forgiven.
+};
+
+}  // namespace tidecp::engine

@@ -1,0 +1,38 @@
+#include "engine/patterns/pattern_schedule.h"
+
+#include <gtest/gtest.h>
+
+namespace tidecp::engine {
+namespace {
+
+// The seconds at which searches of a second each begin in an hour, with a batch every so often.
+std::vector<int> starts_of(int seconds_apart, int last_batch = 3600) {
+  PatternSchedule schedule;
+  std::vector<int> starts;
+  for (int second = 0, batch = 0; second < 3600; ++second) {
+    if (second % seconds_apart == 0 && second <= last_batch) {
+      schedule.note_round(100);
+      batch = second;
+    }
+    if (!schedule.take_start({Time() + 1s * second, 100'000'000, 1s * (second - batch)})) continue;
+    starts.push_back(second);
+    schedule.note_end(1s, true);
+  }
+  return starts;
+}
+
+TEST(PatternSchedule, ASteadyFeedIsSearchedWithinFiveMinutesAndNotMuchMoreOften) {
+  for (const int seconds_apart : {1, 6, 30}) {
+    const std::vector<int> starts = starts_of(seconds_apart);
+    EXPECT_LT(starts.size(), 30);
+    for (size_t i = 1; i < starts.size(); ++i) EXPECT_LT(starts[i] - starts[i - 1], 270);
+    EXPECT_GT(starts.back(), 3300);
+  }
+}
+
+TEST(PatternSchedule, AFeedThatEndsIsSearchedAtOnceAndThenNoMore) {
+  EXPECT_EQ(starts_of(1, 100), std::vector{101});
+}
+
+}  // namespace
+}  // namespace tidecp::engine

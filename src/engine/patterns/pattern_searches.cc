@@ -1,0 +1,90 @@
+#include "engine/patterns/pattern_searches.h"
+
+#include <spdlog/spdlog.h>
+
+#include "engine/survey/surveys.h"
+#include "findings/novelty/detector.h"
+
+namespace tidecp::engine {
+namespace {
+
+using patterns::Detector;
+
+// Of the memory for surveys. With less than the second, few patterns would be found.
+constexpr double kMemoryShare = 0.5;
+constexpr double kLeastBytes = 8 << 20;
+
+bool record(const Attempt& attempt, const Detector::Result& before, const Detector::Result& after) {
+  try {
+    for (patterns::Update& it : updates_between(before.patterns, after.patterns, after.progress)) {
+      if (it.put.empty() && it.removed.empty() && it.progress == before.progress) continue;
+      const ledger::Record record = ledger::RevisePatterns{attempt.number, std::move(it)};
+      attempt.env().locked([&]() LOCKED { attempt.site.ledger.propose(record); });
+    }
+    return true;
+  } catch (const Error& error) {
+    spdlog::warn("could not record the patterns: {}", error.what());
+    return false;
+  }
+}
+
+}  // namespace
+
+PatternSearches::PatternSearches(WorkerState& worker)
+    : worker_(worker), detector_(std::make_shared<Detector>()) {}
+
+void PatternSearches::collect() {
+  if (!job_ || !job_->done()) return;
+  const Duration took = job_->took();
+  schedule_.note_end(took, std::exchange(job_, {})->take(worker_.attempt));
+  if (took > 1s && worker_.team.is_root())
+    spdlog::info("a search for patterns took {:.1f} s", to_seconds(took));
+}
+
+void PatternSearches::plan(Plan& plan) {
+  const ledger::State& state = plan.state();
+  const ledger::Published* const latest = state.latest();
+  if (plan.rules.lacks_files() || latest == nullptr || latest->attempt != plan.attempt.number)
+    return;
+  command_.republish = !plan.unpublished && state.patterns.list->changed_in > latest->version;
+  if (job_ || state.roster.protocol() < kLevel8 || !plan.attempt.settings.schema.is_flows()) return;
+  command_.start = schedule_.take_start(
+      {.now = plan.now(),
+       .nonzeros = latest->figures.nonzeros,
+       .quiet = state.backlog.pending_entries == 0 ? plan.now() - plan.last_round_at : 0s,
+       .loading = plan.pace.is_load(),
+       .stamp = hash(plan.share.window().first,
+                     state.findings.known_good_stamp(worker_.env().wall_seconds()))});
+}
+
+void PatternSearches::note_tallies(std::span<const Tally> /*before*/, std::span<const Tally> now) {
+  for (const Tally& tally : now) {
+    if (tally.arrived > 0) schedule_.note_round(tally.arrived);
+  }
+}
+
+bool PatternSearches::before_round(const Step& /*step*/) {
+  if (!command_.start) return command_.republish;
+  auto search = [store = worker_.share.store, window_start = worker_.share.window().first.low,
+                 detector = detector_](const Attempt& attempt, Team& team) {
+    Detector::Terms terms{
+        .bin_seconds = attempt.settings.schema.bin_seconds(),
+        .memory_bytes = std::max(kLeastBytes, kMemoryShare * attempt.budget().survey)};
+    const Shared<patterns::List> list = locked(attempt.env(), [&]() LOCKED {
+      const ledger::State& state = attempt.state();
+      terms.known_good_digest = state.findings.known_good_stamp(attempt.env().wall_seconds());
+      terms.limits = {window_start, ledger::PatternBook::most_bytes(state)};
+      return state.patterns.list;
+    });
+    terms.known_good = current_terms(attempt, team, store).known_good;
+    const Detector::Result before{list->current(), list->progress};
+    const Detector::Result after = detector->search(team, store, before, terms);
+    // The next search must not start while any worker still uses its detector.
+    team.gather(true);
+    return !team.is_root() || record(attempt, before, after);
+  };
+  worker_.start(job_, std::move(search), Priority::kBackground, Work::kMostlyOnRoot);
+  return command_.republish;
+}
+
+}  // namespace tidecp::engine

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "engine/jobs/worker_state.h"
+#include "engine/patterns/pattern_schedule.h"
+#include "engine/scheduler/job_kind.h"
+
+namespace tidecp::patterns {
+class Detector;
+}
+
+namespace tidecp::engine {
+
+struct PatternCommand {
+  bool start = false;
+  bool republish = false;  // Publish a version, though only the patterns have changed.
+};
+
+// Looks for patterns in the share as it was before the step, and the root records them.
+class PatternSearches : public CommandedJob<PatternCommand> {
+ public:
+  explicit PatternSearches(WorkerState& worker);
+
+  std::string_view name() const override { return "a search for patterns"; }
+  void collect() override LOCKED;
+  void plan(Plan& plan) override LOCKED;
+  void note_tallies(std::span<const Tally> before, std::span<const Tally> now) override LOCKED;
+  bool before_round(const Step& step) override;
+
+ private:
+  WorkerState& worker_;
+  std::shared_ptr<patterns::Detector> detector_;
+  std::optional<Job<bool>> job_;  // It says whether its patterns were recorded.
+  PatternSchedule schedule_;
+};
+
+}  // namespace tidecp::engine

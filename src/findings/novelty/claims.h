@@ -1,0 +1,45 @@
+#pragma once
+
+#include "findings/patterns/pattern.h"
+
+namespace tidecp::patterns {
+
+// log1p of some flows, in kWeightUnit.
+uint32_t weight_of(float flows);
+
+// The blocks that anchors have claimed in one period, by the anchor's number and the site.
+struct Claims {
+  std::map<std::pair<uint32_t, uint64_t>, Block> blocks;
+
+  void add(Claims other);
+};
+
+// Sums up claimed fibres in bounded memory. One thread may use it.
+class Claimant {
+ public:
+  struct Fibre {
+    Key source;
+    Key host;
+    uint32_t port = 0;
+    float flows = 0;
+    uint64_t first_seen = 0;
+  };
+
+  void claim(uint32_t anchor, const Fibre& fibre);
+
+  // The blocks have no anchors and no surprise yet.
+  Claims finish(uint64_t period);
+
+ private:
+  struct Sums {
+    std::array<FactorBuilder, kLabelModes> factors;
+    uint64_t first_seen = UINT64_MAX;
+    uint64_t weight = 0;
+    uint64_t cells = 0;
+    double flows = 0;
+  };
+
+  absl::flat_hash_map<uint64_t, Sums> sums_;
+};
+
+}  // namespace tidecp::patterns

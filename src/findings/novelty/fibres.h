@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "findings/novelty/fibre_memory.h"
+#include "tensor/store/cell_store.h"
+
+namespace tidecp::patterns {
+
+// A fibre with its flows in one period.
+struct Fibre {
+  tensor::Index source = 0;
+  tensor::Index host_index = 0;
+  Key host;
+  uint64_t hash = 0;  // Of its keys, so it is the same on every worker.
+  float flows = 0;
+  uint16_t port = 0;
+  uint8_t level = 0;
+};
+
+// What anchors know a source by. It is never zero.
+inline uint64_t source_hash(Key source) { return hash(source, 7) | 1; }
+
+uint8_t level_of(float flows);
+
+// Gives a tile's fibres of some times, a few hundred at once, but for unsure ones. Those of one
+// source follow each other, and so do those that it has to one host.
+void read_fibres(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
+                 tensor::Times times, absl::FunctionRef<void(std::span<const Fibre>)> visitor);
+
+// Calls visit(fibre, past) with what the memory sees of each.
+void see_all(std::span<const Fibre> fibres, FibreMemory& memory, uint32_t tick, bool learns,
+             auto visit) {
+  constexpr size_t kAhead = 12;
+  for (const Fibre& it : fibres.first(std::min(kAhead, fibres.size()))) memory.prefetch(it.hash);
+  for (size_t i = 0; i < fibres.size(); ++i) {
+    if (i + kAhead < fibres.size()) memory.prefetch(fibres[i + kAhead].hash);
+    visit(fibres[i], memory.see(fibres[i].hash, fibres[i].level, tick, learns));
+  }
+}
+
+}  // namespace tidecp::patterns

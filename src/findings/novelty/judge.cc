@@ -1,0 +1,202 @@
+#include "findings/novelty/judge.h"
+
+#include <algorithm>
+
+namespace tidecp::patterns {
+namespace {
+
+using enum Anchor::Kind;
+
+// The births that are expected in a period of an anchor with no past.
+constexpr float kSourcePrior = 2;
+constexpr float kHostPrior = 1;
+constexpr float kNetworkPrior = 4;
+constexpr float kHostShare = 0.002F;  // Of a source's births, those to any one host.
+
+// Of single fibres.
+constexpr double kUsualValue = 0.9;  // Of a cell, in log1p, and the least variance of that.
+constexpr double kLeastVariance = 0.25;
+constexpr double kFreeSurprise = 2;    // A value's surprise counts from here on.
+constexpr double kRepeatSurprise = 4;  // Of a sighting, at a port that no one else calls.
+constexpr double kFibreSurprise = 10;  // Over a fibre's life so far.
+constexpr double kFewFibres = 16;      // So many new ones do not make each other usual.
+constexpr uint32_t kQuietLevel = 6;    // No birth up to this level surprises by itself.
+
+// Calls visit(group) for each stretch of words that agree in some bits.
+void for_each_group(std::span<const Target> words, Target bits, auto visit) {
+  for (size_t first = 0, end = 1; first < words.size(); first = end++) {
+    while (end < words.size() && ((words[end] ^ words[first]) & bits) == 0) ++end;
+    visit(words.subspan(first, end - first));
+  }
+}
+
+uint32_t births_in(Target word) { return sightings_in(word) == kBirth ? fibres_in(word) : 0; }
+
+uint32_t births_in(std::span<const Target> words) {
+  uint32_t births = 0;
+  for (const Target word : words) births += births_in(word);
+  return births;
+}
+
+// Some of the fibres to one host and port.
+struct Crowd {
+  double fibres = 0;
+  double sum = 0;  // Of their values,
+  double squares = 0;
+
+  void add(double value, double count) {
+    *this = {fibres + count, sum + count * value, squares + count * value * value};
+  }
+
+  // One usual cell stands in for a crowd that is small.
+  double surprise_of(double value) const {
+    Crowd all = *this;
+    all.add(kUsualValue, 1);
+    const double mean = all.sum / all.fibres;
+    const double variance = std::max(0.0, all.squares / all.fibres - mean * mean) + kLeastVariance;
+    const double excess = std::max(0.0, value - mean);
+    return std::max(0.0, excess * excess / (2 * variance) - kFreeSurprise);
+  }
+};
+
+class Judge {
+ public:
+  Judge(const PortShares& ports, Rates::Turn turn, Rates& rates)
+      : ports_(ports), turn_(turn), rates_(rates) {}
+
+  void judge_sources(std::span<const SourceCount> counts) {
+    float of_source = kSourcePrior;
+    for (size_t first = 0, end = 0; first < counts.size(); first = end) {
+      const Anchor anchor = counts[first].anchor();
+      uint64_t births = 0;
+      for (; end < counts.size() && counts[end].anchor() == anchor; ++end)
+        births += counts[end].births;
+      if (anchor.kind == kSource) {
+        of_source = observe(anchor, births, kSourcePrior);
+      } else {
+        const float share =
+            anchor.kind == kSourcePort ? ports_.of(port_in(anchor.target)) : kHostShare;
+        observe(anchor, births, of_source * share);
+      }
+    }
+  }
+
+  void judge_network(std::span<const Target> words) {
+    uint32_t births = 0;
+    for_each_group(words, kHostBits,
+                   [&](std::span<const Target> of_host) { births += judge_host(of_host); });
+    if (births < kLeastBirths) return;
+    // A network's births make no pattern, but say what to expect of each port.
+    std::vector<Candidate> unwanted;
+    const float expected = rates_.observe({kFibre, 0, words[0] & kNetworkBits}, births,
+                                          kNetworkPrior, turn_, unwanted);
+    for (const Target word : words) {
+      if (births_in(word) > 0) by_port_.add(port_in(word), births_in(word));
+    }
+    by_port_.drain([&](uint32_t port, uint32_t count) {
+      const Target target = target_of(words[0] & kNetworkBits, port, 0, 0);
+      observe(anchor_of(kNetworkPort, 0, target), count, expected * ports_.of(port));
+    });
+  }
+
+  Candidates finish() && {
+    found_.keep_best();
+    return std::move(found_);
+  }
+
+ private:
+  float observe(const Anchor& anchor, uint64_t births, float prior) {
+    if (births < kLeastBirths) return prior;
+    if (found_.bursts.size() > 4 * Candidates::kMostOfKind) found_.keep_best();
+    return rates_.observe(anchor, std::min<uint64_t>(births, UINT32_MAX), prior, turn_,
+                          found_.bursts);
+  }
+
+  // Returns its births.
+  uint32_t judge_host(std::span<const Target> words) {
+    uint32_t births = 0;
+    bool may_stand_out = false;
+    for (const Target word : words) {
+      births += births_in(word);
+      may_stand_out |=
+          sightings_in(word) > kBirth || (births_in(word) > 0 && level_in(word) > kQuietLevel);
+    }
+    may_stand_out &= turn_.judges;
+    if (births < kLeastBirths && !may_stand_out) return births;
+    const float expected = observe(anchor_of(kHost, 0, words[0]), births, kHostPrior);
+    for_each_group(words, kPortBits, [&](std::span<const Target> of_port) {
+      const uint32_t count = births_in(of_port);
+      if (count >= kLeastBirths) {
+        observe(anchor_of(kHostPort, 0, of_port[0]), count,
+                expected * ports_.of(port_in(of_port[0])));
+      }
+      if (may_stand_out) judge_fibres(of_port, count, expected);
+    });
+    return births;
+  }
+
+  // A fibre may come again by chance if its host gets many new ones.
+  void judge_fibres(std::span<const Target> words, double births, double births_of_host) {
+    if (words.size() == 1 && sightings_in(words[0]) <= kBirth && level_in(words[0]) <= kQuietLevel)
+      return;
+    Crowd settled;
+    Crowd all;
+    for (const Target word : words) {
+      all.add(level_in(word) * kLevelStep, fibres_in(word));
+      if (sightings_in(word) == kSettled) settled.add(level_in(word) * kLevelStep, fibres_in(word));
+    }
+    const double young = all.fibres - settled.fibres - births;
+    const double recurring = settled.fibres + std::max(0.0, young - kFewFibres);
+    const double of_repeat = kRepeatSurprise / (1 + recurring) /
+                             (1 + (births + births_of_host - kHostPrior) / kRepeatSurprise);
+    const bool is_mostly_new = young + births > kFewFibres && settled.fibres < kFewFibres;
+    for_each_group(words, ~kRepeatBits, [&](std::span<const Target> equal) {
+      const uint32_t sightings = sightings_in(equal[0]);
+      if (sightings == kSettled) return;
+      const double value = level_in(equal[0]) * kLevelStep;
+      Crowd others = is_mostly_new ? all : settled;
+      if (is_mostly_new) others.add(value, -1);
+      const double of_value = others.surprise_of(value);
+      const double so_far = of_value * sightings + of_repeat * (sightings - 1);
+      if (so_far < kFibreSurprise) return;
+      found_.fibres.push_back(
+          {.anchor = anchor_of(kFibre, 0, equal[0]),
+           .priority = static_cast<float>(so_far),
+           .surprise = static_cast<float>(of_value + (sightings > kBirth ? of_repeat : 0))});
+    });
+    if (found_.fibres.size() > 4 * Candidates::kMostOfKind) found_.keep_best();
+  }
+
+  const PortShares& ports_;
+  const Rates::Turn turn_;
+  Rates& rates_;
+  PortCounter by_port_;
+  Candidates found_;
+};
+
+}  // namespace
+
+void Candidates::add(const Candidates& other) {
+  bursts.insert(bursts.end(), other.bursts.begin(), other.bursts.end());
+  fibres.insert(fibres.end(), other.fibres.begin(), other.fibres.end());
+}
+
+void Candidates::keep_best() {
+  for (std::vector<Candidate>* list : {&bursts, &fibres}) {
+    std::ranges::sort(*list, {},
+                      [](const Candidate& it) { return std::pair(-it.priority, it.anchor); });
+    if (list->size() > kMostOfKind) list->resize(kMostOfKind);
+  }
+}
+
+Candidates judge(const Counts::Part& part, const PortShares& ports, Rates::Turn turn,
+                 Rates& rates) {
+  if (turn.learns) rates.forget_idle(turn.tick);
+  if (part.sources.empty() && part.targets.empty()) return {};
+  Judge judge(ports, turn, rates);
+  judge.judge_sources(part.sources);
+  for_each_group(part.targets, kNetworkBits, [&](auto words) { judge.judge_network(words); });
+  return std::move(judge).finish();
+}
+
+}  // namespace tidecp::patterns

@@ -1,0 +1,144 @@
+#include "findings/novelty/memories.h"
+
+#include "base/parallel.h"
+#include "findings/novelty/fibres.h"
+
+namespace tidecp::patterns {
+namespace {
+
+constexpr double kRecurringPeriods = 3;  // There is room for the cells of so many.
+constexpr double kSpareRoom = 1.5;
+
+// A small tensor gets this many slots in all, and so next to no mistakes.
+constexpr double kLeastSlots = 1 << 19;
+constexpr double kMostSlack = 32;
+
+bool covers(Range outer, Range inner) {
+  return outer.first <= inner.first && inner.last <= outer.last;
+}
+
+// Whether some ascending ranges have all of this one.
+bool cover(std::span<const Range> ranges, Range inner) {
+  auto it = std::ranges::partition_point(ranges, [&](Range one) { return one.last < inner.first; });
+  for (; it != ranges.end() && it->first <= inner.first; ++it) {
+    if (it->last >= inner.last) return true;
+    inner.first = it->last + 1;
+  }
+  return false;
+}
+
+double cells_in(const tensor::Tile& tile, const Period& period,
+                std::span<const tensor::Labels> labels) {
+  const tensor::Times times = period.times();
+  int64_t cells = 0;
+  const auto add = [&](const std::map<Key, int64_t>& by_time) {
+    for (auto it = by_time.lower_bound(times.first); it != by_time.upper_bound(times.last); ++it)
+      cells += it->second;
+  };
+  for (const auto& extent : tile.extents_meeting(times)) add(extent->nonzeros_by_time());
+  for (const auto& slab : tile.slabs_meeting(times)) add(slab->nonzeros_by_time(labels.back()));
+  return static_cast<double>(cells);
+}
+
+void learn(const tensor::Tile& tile, std::span<const tensor::Labels> labels, const Period& period,
+           FibreMemory& memory) {
+  read_fibres(tile, labels, period.times(), [&](std::span<const Fibre> fibres) {
+    see_all(fibres, memory, period.tick, true, [](auto... /*unused*/) {});
+  });
+}
+
+}  // namespace
+
+void Memories::assign(const tensor::CellStore& store) {
+  std::vector<Group> fresh;
+  std::vector<Range> held;
+  for (Group& group : groups_) group.tiles.clear();
+  for (const tensor::Tile& tile : store.tiles()) {
+    // A later group may lie within an earlier one, and then has the newer memory.
+    const auto old = std::ranges::find_if(groups_.rbegin(), groups_.rend(), [&](const Group& it) {
+      return it.range.first <= tile.range.last && tile.range.first <= it.range.last;
+    });
+    if (old != groups_.rend() && covers(old->range, tile.range) && cover(held_, tile.range)) {
+      old->tiles.push_back(held.size());
+    } else {
+      fresh.push_back({tile.range, {held.size()}});
+    }
+    held.push_back(tile.range);
+  }
+  std::erase_if(groups_, [](const Group& it) { return it.tiles.empty(); });
+  std::ranges::move(fresh, std::back_inserter(groups_));
+  held_ = std::move(held);
+}
+
+std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
+                                             std::span<const Period> learnt,
+                                             std::span<const Period> coming, double most_bytes) {
+  assign(store);
+  const std::vector<tensor::Labels> labels = store.labels();
+  learnt = learnt.last(std::min<size_t>(learnt.size(), FibreMemory::kTicks));
+
+  // What is remembered of periods that have left the store is kept only if it needs no more room.
+  struct Need {
+    double single = 0;
+    double recurring = 0;
+  };
+  std::vector<Need> needs(groups_.size());
+  parallel_for(groups_.size(), [&](size_t i, int /*slot*/) {
+    std::vector<double> cells;
+    for (const std::span periods : {learnt, coming}) {
+      for (const Period& period : periods) {
+        double& sum = cells.emplace_back();
+        for (const size_t tile : groups_[i].tiles)
+          sum += cells_in(store.tiles()[tile], period, labels);
+      }
+    }
+    std::ranges::sort(cells, std::greater());
+    cells.resize(FibreMemory::kTicks + 1);
+    for (const double it : cells) needs[i].single += it * groups_[i].single_share;
+    needs[i].recurring = kRecurringPeriods * (cells[0] + cells[1]) / 2;
+  });
+  double slots = 1;
+  double bytes = 1;
+  for (const Need& it : needs) {
+    slots += it.single + it.recurring;
+    bytes += 2 * it.single + 4 * it.recurring;
+  }
+  const double slack = std::clamp(kLeastSlots / slots, 1.0, kMostSlack);
+  const double room = std::min(slack * kSpareRoom, most_bytes / bytes);
+
+  parallel_for(groups_.size(), [&](size_t i, int /*slot*/) {
+    Group& group = groups_[i];
+    const FibreMemory::Size wanted{static_cast<size_t>(needs[i].single * room),
+                                   static_cast<size_t>(needs[i].recurring * room)};
+    if (group.memory) {
+      const auto ratio = static_cast<double>(wanted.bytes() + 256) / group.memory->size().bytes();
+      const bool is_far_too_large = ratio < (room < kSpareRoom ? 0.5 : 0.1);
+      if ((ratio < kSpareRoom && !is_far_too_large) || wanted.bytes() == 0) return;
+    }
+    group.memory = nullptr;
+    std::vector<Period> stored;
+    for (const Period& period : learnt) {
+      const auto has_cells = [&](const tensor::Tile& it) {
+        return cells_in(it, period, labels) > 0;
+      };
+      if (!stored.empty() || std::ranges::any_of(store.tiles(), has_cells))
+        stored.push_back(period);
+    }
+    const uint32_t first = !stored.empty() ? stored[0].tick : coming.empty() ? 0 : coming[0].tick;
+    group.memory = std::make_shared<FibreMemory>(wanted, first + kSettlingTicks);
+    for (const Period& period : stored) {
+      group.memory->advance(period.tick);
+      for (const size_t tile : group.tiles)
+        learn(store.tiles()[tile], labels, period, *group.memory);
+    }
+  });
+  return groups_;
+}
+
+size_t Memories::bytes() const {
+  size_t sum = 0;
+  for (const Group& it : groups_) sum += it.memory ? it.memory->size().bytes() : 0;
+  return sum;
+}
+
+}  // namespace tidecp::patterns

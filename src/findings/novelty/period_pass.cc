@@ -1,0 +1,216 @@
+#include "findings/novelty/period_pass.h"
+
+#include "base/parallel.h"
+#include "findings/sites.h"
+#include "flows/schema.h"
+
+namespace tidecp::patterns {
+namespace {
+
+using flows::kDst, flows::kSrc;
+using enum Anchor::Kind;
+
+// A source whose cells lie in several tiles sends even its single births, unless it has so many.
+constexpr size_t kManyBirths = 4096;
+
+template <class Items>
+std::vector<Anchor> anchors_of(const Items& items, auto anchor_of) {
+  std::vector<Anchor> anchors(items.size());
+  std::ranges::transform(items, anchors.begin(), anchor_of);
+  return anchors;
+}
+
+Target host_target_of(Key source, Key host) {
+  return host_target(host, findings::circle_of(source, host));
+}
+
+}  // namespace
+
+// One thread's part of count().
+class PeriodPass::Counter {
+ public:
+  Counter(PeriodPass& pass, size_t parts, Claimant& claimant)
+      : counts(parts), pass_(pass), terms_(pass.terms_), claimant_(claimant) {}
+
+  void read(size_t tile, FibreMemory& memory) {
+    range_ = terms_.store.tiles()[tile].range;
+    kept_ = &pass_.kept_[tile];
+    source_ = {};
+    read_fibres(terms_.store.tiles()[tile], pass_.labels_, terms_.period.times(),
+                [&](std::span<const Fibre> some) {
+                  see_all(some, memory, terms_.period.tick, terms_.learns,
+                          [&](const Fibre& it, FibreMemory::Past past) { add(it, past); });
+                });
+    end_source();
+    kept_->fibres.shrink_to_fit();
+  }
+
+  Counts counts;
+  std::vector<double> births_by_port = std::vector<double>(PortShares::kBuckets);
+  size_t fibres = 0;
+  size_t new_fibres = 0;
+
+ private:
+  struct Source {
+    tensor::Index index = UINT32_MAX;
+    Key key;
+    uint64_t hash = 0;
+    bool is_left_out = true;
+    bool has_excuses = false;
+    bool is_followed = false;
+  };
+
+  void begin_source(tensor::Index index) {
+    end_source();
+    const Key key = pass_.labels_[kSrc][index];
+    const uint64_t hash = source_hash(key);
+    source_ = {index,
+               key,
+               hash,
+               hash > terms_.last_source || terms_.known_good.hosts().contains(key),
+               terms_.known_good.has_scopes(key),
+               pass_.followed_.has_source(hash)};
+  }
+
+  void add(const Fibre& fibre, FibreMemory::Past past) {
+    ++fibres;
+    new_fibres += past.sightings == kBirth ? 1 : 0;
+    if (fibre.source != source_.index) begin_source(fibre.source);
+    if (source_.is_left_out) return;
+    if (source_.has_excuses && terms_.known_good.covers(source_.key, fibre.host, {0, fibre.port}))
+      return;
+    const Target host = host_target_of(source_.key, fibre.host);
+    if (past.sightings > kBirth && follow(fibre, host, past.age)) past.sightings = kSettled;
+    const Target target = target_of(host, fibre.port, past.sightings, fibre.level);
+    counts.add(target);
+    if (past.sightings == kSettled) return;
+    if (terms_.claims) kept_->fibres.push_back({fibre.host_index, fibre.flows, fibre.port, past});
+    if (past.sightings == kBirth) births_.push_back(target);
+  }
+
+  bool follow(const Fibre& fibre, Target host, uint32_t age) {
+    uint32_t first = UINT32_MAX;
+    const uint64_t born = pass_.start_at_age(age);
+    pass_.followed_.visit(source_.hash, source_.is_followed, target_of(host, fibre.port, 0, 0),
+                          [&](uint32_t number) {
+                            const Burst burst = terms_.followed[number].second;
+                            if (burst.first <= born && born <= burst.last)
+                              first = std::min(first, number);
+                          });
+    if (first == UINT32_MAX) return false;
+    if (terms_.claims)
+      claimant_.claim(first, {source_.key, fibre.host, fibre.port, fibre.flows, born});
+    return true;
+  }
+
+  void end_source() {
+    const size_t end = kept_->fibres.size();
+    if (end > (kept_->sources.empty() ? 0 : kept_->sources.back().second))
+      kept_->sources.emplace_back(source_.index, end);
+    if (births_.empty()) return;
+    const bool is_whole = overlap(range_, slice_of(source_.key)) == slice_of(source_.key);
+    const size_t least = is_whole ? kLeastBirths : births_.size() > kManyBirths ? 2 : 1;
+    for (const Target it : births_) ++births_by_port[PortShares::bucket_of(port_in(it))];
+    if (births_.size() >= least) count_births(least);
+    births_.clear();
+  }
+
+  void count_births(size_t least) {
+    const auto add = [&](Anchor::Kind kind, Target target, size_t births) {
+      if (births >= least)
+        counts.add(SourceCount::of(anchor_of(kind, source_.hash, target), births));
+    };
+    add(kSource, 0, births_.size());
+    for (size_t first = 0, end = 0; first < births_.size(); first = end) {
+      for (; end < births_.size() && ((births_[end] ^ births_[first]) & kHostBits) == 0; ++end)
+        by_port_.add(port_in(births_[end]), 1);
+      add(kSourceHost, births_[first], end - first);
+    }
+    by_port_.drain([&](uint32_t port, uint32_t births) {
+      add(kSourcePort, target_of(0, port, 0, 0), births);
+    });
+  }
+
+  PeriodPass& pass_;
+  const Terms& terms_;
+  Claimant& claimant_;
+  Range range_;  // Of the tile.
+  KeptOfTile* kept_ = nullptr;
+  Source source_;
+  std::vector<Target> births_;  // Of that source.
+  PortCounter by_port_;
+};
+
+PeriodPass::PeriodPass(const Terms& terms)
+    : terms_(terms),
+      labels_(terms.store.labels()),
+      followed_(anchors_of(terms.followed, &std::pair<Anchor, Burst>::first)),
+      kept_(terms.store.tiles().size()),
+      claimants_(thread_count()) {}
+
+uint64_t PeriodPass::start_at_age(uint32_t age) const {
+  const std::span<const Period> learnt = terms_.learnt;
+  if (learnt.empty() || age + learnt.back().tick < terms_.period.tick) return terms_.period.start;
+  const size_t back = age + learnt.back().tick - terms_.period.tick;
+  return learnt[learnt.size() - 1 - std::min(back, learnt.size() - 1)].start;
+}
+
+PeriodPass::Counted PeriodPass::count(std::span<Memories::Group> groups, size_t parts) {
+  std::vector<std::optional<Counter>> counters(thread_count());
+  parallel_for(groups.size(), [&](size_t i, int slot) {
+    Memories::Group& group = groups[i];
+    if (!counters[slot]) counters[slot].emplace(*this, parts, claimants_[slot]);
+    Counter& counter = *counters[slot];
+    counter.fibres = counter.new_fibres = 0;
+    if (terms_.learns) group.memory->advance(terms_.period.tick);
+    for (const size_t tile : group.tiles) counter.read(tile, *group.memory);
+    if (terms_.learns && terms_.period.tick > 0 && counter.fibres > 0) {
+      group.single_share += (1.0 * counter.new_fibres / counter.fibres - group.single_share) / 4;
+    }
+  });
+  Counted all{{}, std::vector<double>(PortShares::kBuckets)};
+  for (std::optional<Counter>& it : counters) {
+    if (!it) continue;
+    all.by_thread.push_back(std::move(it->counts));
+    std::ranges::transform(all.births_by_port, it->births_by_port, all.births_by_port.begin(),
+                           std::plus());
+  }
+  return all;
+}
+
+Claims PeriodPass::claim(std::span<const Candidate> candidates) {
+  constexpr size_t kAhead = 16;
+  const AnchorIndex index(anchors_of(candidates, &Candidate::anchor));
+  parallel_for(candidates.empty() ? 0 : kept_.size(), [&](size_t tile, int slot) {
+    const KeptOfTile kept = std::move(kept_[tile]);
+    size_t i = 0;
+    for (const auto [source_index, end] : kept.sources) {
+      const Key source = labels_[kSrc][source_index];
+      const uint64_t hash = source_hash(source);
+      const bool has_source = index.has_source(hash);
+      for (; i < end; ++i) {
+        if (i + kAhead < kept.fibres.size()) labels_[kDst].prefetch(kept.fibres[i + kAhead].host);
+        const auto [host_index, flows, port, past] = kept.fibres[i];
+        const Key host = labels_[kDst][host_index];
+        uint32_t first = UINT32_MAX;
+        // A burst also takes second sightings, since the memory mistakes some births for those.
+        index.visit(hash, has_source,
+                    target_of(host_target_of(source, host), port, past.sightings, level_of(flows)),
+                    [&](uint32_t number) {
+                      if (past.sightings <= kBirth + 1 || candidates[number].anchor.kind == kFibre)
+                        first = std::min(first, number);
+                    });
+        if (first == UINT32_MAX) continue;
+        const bool is_single = candidates[first].anchor.kind == kFibre;
+        if (is_single && terms_.known_good.excuses_call(source, host, {0, port})) continue;
+        claimants_[slot].claim(terms_.followed.size() + first,
+                               {source, host, port, flows, start_at_age(is_single ? past.age : 0)});
+      }
+    }
+  });
+  Claims claims;
+  for (Claimant& it : claimants_) claims.add(it.finish(terms_.period.start));
+  return claims;
+}
+
+}  // namespace tidecp::patterns

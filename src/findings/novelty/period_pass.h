@@ -1,0 +1,68 @@
+#pragma once
+
+#include "findings/known_good.h"
+#include "findings/novelty/anchor_index.h"
+#include "findings/novelty/claims.h"
+#include "findings/novelty/fibres.h"
+#include "findings/novelty/judge.h"
+#include "findings/novelty/memories.h"
+
+namespace tidecp::patterns {
+
+// One worker's reading of its cells of one period. It reads them once, and keeps twelve bytes of
+// each fibre that a candidate may yet claim. It borrows its terms.
+class PeriodPass {
+ public:
+  struct Terms {
+    const tensor::CellStore& store;
+    const findings::KnownGood& known_good;
+    Period period;
+    std::span<const Period> learnt;  // The periods before it.
+    bool learns = true;
+    bool claims = true;
+
+    // The bursts of earlier periods. Each claims its fibres again for as long as they are young.
+    std::span<const std::pair<Anchor, Burst>> followed;
+
+    // To save memory, only the sources whose hashes are at most this are counted.
+    uint64_t last_source = UINT64_MAX;
+  };
+
+  // What a period's cell takes of memory during a pass, with its counts on their way.
+  static constexpr double kCellBytes = 24;
+
+  explicit PeriodPass(const Terms& terms);
+
+  struct Counted {
+    std::vector<Counts> by_thread;
+    std::vector<double> births_by_port;  // By PortShares::bucket_of().
+  };
+  Counted count(std::span<Memories::Group> groups, size_t parts);
+
+  // Gives each fibre to the first of the candidates that it has. Their anchors are numbered after
+  // the followed ones.
+  Claims claim(std::span<const Candidate> candidates);
+
+ private:
+  struct Kept {
+    tensor::Index host;
+    float flows;
+    uint16_t port;
+    FibreMemory::Past past;
+  };
+  struct KeptOfTile {
+    std::vector<Kept> fibres;
+    std::vector<std::pair<tensor::Index, uint32_t>> sources;  // With the end of their fibres.
+  };
+  class Counter;
+
+  uint64_t start_at_age(uint32_t age) const;
+
+  const Terms& terms_;
+  const std::vector<tensor::Labels> labels_;
+  const AnchorIndex followed_;
+  std::vector<KeptOfTile> kept_;
+  std::vector<Claimant> claimants_;  // By thread.
+};
+
+}  // namespace tidecp::patterns

@@ -1,0 +1,90 @@
+#include "findings/novelty/rates.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "findings/novelty/fibre_memory.h"
+
+namespace tidecp::patterns {
+namespace {
+
+constexpr double kDispersion = 16;  // A rate varies by the inverse root of this.
+constexpr float kLeastExpected = 0.01F;
+constexpr float kBurstSurprise = 20;
+constexpr float kCarriedSurprise = 5;  // Smaller bursts add up over the periods, from this on.
+constexpr float kCarriedShare = 0.9F;  // What is left of them after a period.
+constexpr float kRoutineShare = 0.97F;
+constexpr float kLearningRate = 0.25F;
+
+// Of two anchors with much the same births, the narrower gives the cleaner pattern.
+float narrowness(Anchor::Kind kind) {
+  using enum Anchor::Kind;
+  if (kind == kSourceHost || kind == kSourcePort) return 1.3F;
+  return kind == kHostPort ? 1.2F : kind == kNetworkPort ? 1.1F : 1;
+}
+
+}  // namespace
+
+float burst_surprise(double births, double expected) {
+  if (births < 2 * expected + 2) return 0;
+  return static_cast<float>(births * std::log(births / expected) -
+                            (births + kDispersion) *
+                                std::log((births + kDispersion) / (expected + kDispersion)));
+}
+
+void PortShares::learn(std::span<const double> births_by_bucket) {
+  const double all = std::reduce(births_by_bucket.begin(), births_by_bucket.end(), 1.0);
+  const double step = 1.0 / std::min<int>(++periods_, FibreMemory::kTicks / 2);
+  for (size_t i = 0; i < kBuckets; ++i)
+    shares_[i] += static_cast<float>(step * (births_by_bucket[i] / all - shares_[i]));
+}
+
+float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn turn,
+                     std::vector<Candidate>& candidates) {
+  const auto found = by_anchor_.find(anchor.digest());
+  Rate rate = found != by_anchor_.end() ? found->second : Rate();
+  const auto since = [&](uint16_t tick) { return static_cast<uint16_t>(turn.tick - tick); };
+  const bool is_routine = rate.burst > 0 && since(rate.burst_tick) >= FibreMemory::kYoungTicks;
+  const float expected = std::max({rate.mean, prior, kLeastExpected, is_routine ? rate.burst : 0});
+  const float surprise = turn.judges ? burst_surprise(births, expected) : 0;
+  const auto count = static_cast<float>(births);
+  if (rate.carried > 0) rate.carried *= std::pow(kCarriedShare, since(rate.last_tick));
+  if (surprise < kCarriedSurprise) {
+    rate.mean += (count - rate.mean) * (rate.mean > 0 ? kLearningRate : 1);
+  } else {
+    if (rate.carried + surprise >= kBurstSurprise) {
+      candidates.push_back({anchor, (count - expected) * narrowness(anchor.kind), expected,
+                            std::max(kCarriedSurprise, kBurstSurprise - rate.carried), surprise});
+    }
+    rate.carried = std::min(2 * kBurstSurprise, rate.carried + surprise - kCarriedSurprise / 2);
+    if (rate.burst == 0) rate.burst_tick = turn.tick;
+    rate.burst = std::max(rate.burst, count);
+  }
+  // A routine that does not come again fades.
+  if (is_routine && since(rate.burst_tick) > FibreMemory::kTicks) {
+    rate.burst_tick = turn.tick - FibreMemory::kTicks;
+    rate.burst = std::max(count, rate.burst * kRoutineShare);
+    if (rate.burst < 2 * rate.mean) rate.burst = 0;
+  }
+  rate.last_tick = turn.tick;
+  if (!turn.learns) return expected;
+  if (found != by_anchor_.end()) {
+    found->second = rate;
+  } else if (by_anchor_.size() < turn.most_anchors) {
+    by_anchor_.emplace(anchor.digest(), rate);
+  }
+  return expected;
+}
+
+// Most anchors have had the fewest births once, by chance.
+void Rates::forget_idle(uint32_t tick) {
+  constexpr uint32_t kTicksOfChance = 4;
+  absl::erase_if(by_anchor_, [&](const auto& it) {
+    const Rate& rate = it.second;
+    const bool is_chance = rate.burst == 0 && rate.mean < kLeastBirths + 1;
+    return static_cast<uint16_t>(tick - rate.last_tick) >
+           (is_chance ? kTicksOfChance : FibreMemory::kTicks);
+  });
+}
+
+}  // namespace tidecp::patterns

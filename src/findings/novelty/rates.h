@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "findings/novelty/target.h"
+
+namespace tidecp::patterns {
+
+// An anchor with fewer births in a period is neither judged nor remembered.
+inline constexpr uint32_t kLeastBirths = 3;
+
+// The surprise in nats of so many births: the deviance of a negative binomial. It is zero unless
+// they are over twice what was expected.
+float burst_surprise(double births, double expected);
+
+// An anchor that may get a sighting.
+struct Candidate {
+  Anchor anchor;
+  float priority = 0;  // The highest claims a fibre.
+
+  // Of a burst.
+  float expected = 0;
+  float least_surprise = 0;  // Of the births that it has left after the others' claims.
+
+  float surprise = 0;  // Of a burst, or of each of the single fibres.
+};
+
+// The share that each port has of all births, of late. Every worker has the same.
+class PortShares {
+ public:
+  static constexpr size_t kBuckets = 4096;
+
+  static size_t bucket_of(uint32_t port) { return (port ^ port >> 12 << 8) % kBuckets; }
+
+  void learn(std::span<const double> births_by_bucket);
+  float of(uint32_t port) const { return shares_[bucket_of(port)]; }
+
+ private:
+  std::vector<float> shares_ = std::vector<float>(kBuckets);
+  int periods_ = 0;
+};
+
+// How many births some anchors usually have in a period.
+class Rates {
+ public:
+  // What a period is taken for.
+  struct Turn {
+    uint32_t tick = 0;
+    bool judges = true;
+    bool learns = true;
+    size_t most_anchors = SIZE_MAX;
+  };
+
+  // Returns what was expected: the anchor's own rate, or `prior` if that is more. Adds a candidate
+  // if the births surprise. Such a burst becomes usual only after a day.
+  float observe(const Anchor& anchor, uint32_t births, float prior, Turn turn,
+                std::vector<Candidate>& candidates);
+
+  void forget_idle(uint32_t tick);
+  size_t size() const { return by_anchor_.size(); }
+
+  static constexpr size_t kAnchorBytes = 48;  // With a table's spare room.
+
+ private:
+  struct Rate {
+    float mean = 0;
+    float carried = 0;  // The surprise of recent periods that was too little by itself.
+    float burst = 0;    // The most births of its bursts, which began at `burst_tick`.
+    uint16_t burst_tick = 0;
+    uint16_t last_tick = 0;
+  };
+
+  absl::flat_hash_map<uint64_t, Rate> by_anchor_;
+};
+
+}  // namespace tidecp::patterns

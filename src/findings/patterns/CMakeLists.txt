@@ -1,0 +1,1 @@
+tidecp_folder(findings_patterns USES findings_book)

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+
+#include "base/types.h"
+#include "findings/patterns/pattern.h"
+
+namespace tidecp::patterns {
+
+// From one list of patterns to the next. Control records store it.
+struct Update {
+  Patterns put;
+  std::vector<uint64_t> removed;
+  std::optional<Progress> progress;  // Only the last update of a search has it.
+};
+
+// Both lists ascend by id. Each update is small enough for one record, and there is at least one.
+std::vector<Update> updates_between(const Patterns& before, const Patterns& after,
+                                    const Progress& progress);
+
+struct Listed {
+  Shared<Pattern> pattern;
+  Version born = 0;  // No earlier version lists it.
+};
+
+// The patterns of each version that can still be read. Snapshots store it.
+struct List {
+  static constexpr Version kCurrent = UINT64_MAX;
+
+  struct Revision {
+    Listed listed;
+    Version from = 0;
+    Version until = kCurrent;
+  };
+
+  std::vector<Revision> revisions;  // Ascending by id.
+  Progress progress;
+  Version changed_in = 0;
+  Version oldest = 0;  // There was no room to keep the patterns of earlier versions.
+
+  std::vector<Listed> in(Version version) const;
+  Patterns current() const;
+  size_t bytes() const;
+
+  // It takes effect from `version` on.
+  void apply(const Update& update, Version version);
+
+  // Lets go of what none of these versions lists. They ascend. While the earlier revisions take
+  // more than `most_bytes`, it gives up the oldest version too, unless that is the last.
+  void keep_for(std::span<const Version> versions, size_t most_bytes);
+  bool has_unlisted(std::span<const Version> versions) const;
+};
+
+}  // namespace tidecp::patterns

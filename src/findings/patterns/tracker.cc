@@ -1,0 +1,178 @@
+#include "findings/patterns/tracker.h"
+
+#include <algorithm>
+#include <set>
+
+#include "findings/patterns/ranking.h"
+#include "flows/schema.h"
+
+namespace tidecp::patterns {
+namespace {
+
+using flows::kDst, flows::kPort, flows::kSrc;
+
+constexpr uint64_t kDayPeriods = 24;  // After so long a silence, a sighting begins a new pattern.
+constexpr uint64_t kIds = 1'000'000'000'000;
+
+// Of a wide pattern it tries a fibre for each label, which may not be one that the pattern has.
+bool is_excused(const Block& block, const findings::KnownGood& known_good) {
+  const auto label = [&](int mode, size_t i) {
+    const std::vector<Loading>& loadings = block.factors.at(mode).loadings;
+    return loadings[i % loadings.size()].label;
+  };
+  const bool are_calls = std::ranges::all_of(
+      block.anchors, [](const auto& it) { return it.first.kind == Anchor::Kind::kFibre; });
+  size_t most = 0;
+  for (const Factor& factor : block.factors) most = std::max(most, factor.loadings.size());
+  for (size_t i = 0; i < most; ++i) {
+    const Key source = label(kSrc, i);
+    const Key host = label(kDst, i);
+    const Key port = label(kPort, i);
+    const bool is_call =
+        are_calls ||
+        block.factors[kDst].loadings.size() + block.factors[kPort].loadings.size() == 2;
+    if (!known_good.hosts().contains(source) && !known_good.covers(source, host, port) &&
+        !(is_call && known_good.excuses_call(source, host, port))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+Tracker::Tracker(Patterns listed) : listed_(std::move(listed)) {
+  for (const Shared<Pattern>& it : listed_)
+    tracked_.push_back({*it, it->whole(), it->closed.empty() ? 0 : it->closed.last_seen()});
+}
+
+void Tracker::forget_open() {
+  std::erase_if(tracked_, [](const Tracked& it) { return it.pattern.closed.empty(); });
+  for (Tracked& it : tracked_) {
+    if (!std::exchange(it.pattern.open, {}).empty()) it.whole = it.pattern.closed;
+  }
+}
+
+void Tracker::forget_from(uint64_t start) {
+  std::erase_if(tracked_,
+                [&](const Tracked& it) { return it.whole.periods.begin()->first >= start; });
+}
+
+std::vector<std::pair<Anchor, Burst>> Tracker::bursts(uint64_t start,
+                                                      uint64_t period_seconds) const {
+  std::vector<std::pair<Anchor, Burst>> found;
+  for (const Tracked& it : tracked_) {
+    for (const auto& [anchor, burst] : it.pattern.closed.anchors) {
+      if (anchor.kind != Anchor::Kind::kFibre && burst.first < start &&
+          burst.last + kDayPeriods * period_seconds > start) {
+        found.emplace_back(anchor, burst);
+      }
+    }
+  }
+  std::ranges::sort(found, {}, [](auto& it) { return std::tuple(~it.second.last, it.first); });
+  return found;
+}
+
+void Tracker::index() {
+  matcher_.emplace();
+  for (size_t i = 0; i < tracked_.size(); ++i)
+    matcher_->add(i, tracked_[i].pattern.site, tracked_[i].whole);
+}
+
+void Tracker::add(std::vector<Sighting> sightings, bool is_closed, uint64_t period_seconds) {
+  if (sightings.empty()) return;
+  const uint64_t start = sightings.front().block.last_seen();
+  if (tracked_.size() > 4 * kMostPatterns) {
+    keep_best({.closed = {{start, 0}}, .period_seconds = period_seconds}, 2 * kMostPatterns,
+              SIZE_MAX);
+  }
+  if (!matcher_) index();
+  for (const auto& [site, block] : sightings) {
+    const auto joinable = [&](size_t number) {
+      const Block& whole = tracked_[number].whole;
+      const uint64_t last = whole.last_seen();
+      const bool is_near =
+          std::max(last, start) - std::min(last, start) <= (kDayPeriods + 1) * period_seconds;
+      return is_near ? &whole : nullptr;
+    };
+    const size_t number = matcher_->find(site, block, joinable).value_or(tracked_.size());
+    if (number == tracked_.size()) tracked_.push_back({.pattern = {.site = site}});
+    Tracked& it = tracked_[number];
+    if (!it.whole.empty() && start <= it.complete_through && it.complete_through != 0) continue;
+    (is_closed ? it.pattern.closed : it.pattern.open).add(block);
+    it.whole.add(block);
+    matcher_->add(number, site, block);
+  }
+}
+
+// Each site's shapes take turns by themselves, so that no site crowds out another's patterns.
+void Tracker::keep_best(const Progress& progress, size_t count, size_t bytes) {
+  std::vector<Merit> merits;
+  for (const Tracked& it : tracked_) {
+    merits.push_back(
+        Merit::of(it.pattern.id, it.whole, progress.newest(), progress.period_seconds));
+    merits.back().group |= it.pattern.site << 32;
+  }
+  std::vector<Tracked> kept;
+  for (const Ranked& it : rank(merits)) {
+    const size_t size = tracked_[it.index].pattern.bytes();
+    if (kept.size() == count || size > bytes) continue;
+    bytes -= size;
+    kept.push_back(std::move(tracked_[it.index]));
+  }
+  tracked_ = std::move(kept);
+  matcher_.reset();
+}
+
+// A new id is a hash, so a cluster that resumes from an old state gives none to another pattern.
+void Tracker::give_ids() {
+  std::set<uint64_t> used;
+  for (const Tracked& it : tracked_) used.insert(it.pattern.id);
+  std::vector<std::pair<uint64_t, Block>> vanished;
+  Matcher matcher;
+  for (const Shared<Pattern>& it : listed_) {
+    if (!used.insert(it->id).second) continue;
+    vanished.emplace_back(it->id, it->whole());
+    matcher.add(vanished.size() - 1, it->site, vanished.back().second);
+  }
+  for (Tracked& it : tracked_) {
+    uint64_t& id = it.pattern.id;
+    if (id != 0) continue;
+    const auto unclaimed = [&](size_t number) {
+      const auto& [its_id, block] = vanished[number];
+      const bool meets =
+          block.first_seen <= it.whole.last_seen() && it.whole.first_seen <= block.last_seen();
+      return its_id != 0 && meets ? &block : nullptr;
+    };
+    if (const auto number = matcher.find(it.pattern.site, it.whole, unclaimed)) {
+      id = std::exchange(vanished[*number].first, 0);
+      continue;
+    }
+    const uint64_t anchor = it.whole.anchors.begin()->first.digest();
+    id = 1 + hash({anchor, it.whole.first_seen}, it.pattern.site) % kIds;
+    while (!used.insert(id).second) ++id;
+  }
+}
+
+Patterns Tracker::finish(const Progress& progress, const findings::KnownGood& known_good,
+                         Limits limits) && {
+  std::erase_if(tracked_, [&](const Tracked& it) {
+    const uint64_t end = it.whole.last_seen() + progress.period_seconds;
+    return end <= limits.window_start ||
+           end + (kKeptPeriods - 1) * progress.period_seconds <= progress.newest() ||
+           is_excused(it.whole, known_good);
+  });
+  keep_best(progress, kMostPatterns, limits.bytes);
+  give_ids();
+  std::ranges::sort(tracked_, {}, [](const Tracked& it) { return it.pattern.id; });
+  Patterns next;
+  for (Tracked& it : tracked_) {
+    const auto old =
+        std::ranges::lower_bound(listed_, it.pattern.id, {}, [](auto& one) { return one->id; });
+    const bool is_same = old != listed_.end() && **old == it.pattern;
+    next.push_back(is_same ? *old : Shared(std::move(it.pattern)));
+  }
+  return next;
+}
+
+}  // namespace tidecp::patterns

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "findings/known_good.h"
+#include "findings/patterns/matcher.h"
+
+namespace tidecp::patterns {
+
+// The cells of one site that an anchor has claimed in one period.
+struct Sighting {
+  uint64_t site = 0;
+  Block block;
+};
+
+// The root's part of one search: it joins sightings to the listed patterns, and makes the next
+// list. It keeps nothing between searches, so a failure loses nothing.
+class Tracker {
+ public:
+  explicit Tracker(Patterns listed);
+
+  // These take back what will be judged again: the open periods, or the patterns that began at
+  // `start` or later. One that is found again gets its id back. Call them before add().
+  void forget_open();
+  void forget_from(uint64_t start);
+
+  // The anchors whose bursts' fibres may still be young in the period at `start`, newest first.
+  std::vector<std::pair<Anchor, Burst>> bursts(uint64_t start, uint64_t period_seconds) const;
+
+  // They are of one period. Closed periods come in their order, and before the open ones.
+  void add(std::vector<Sighting> sightings, bool is_closed, uint64_t period_seconds);
+
+  struct Limits {
+    uint64_t window_start = 0;
+    size_t bytes = SIZE_MAX;
+  };
+
+  // The best patterns that are neither too old nor excused, ascending by id. One that has not
+  // changed is the same object as before.
+  Patterns finish(const Progress& progress, const findings::KnownGood& known_good,
+                  Limits limits) &&;
+
+  static constexpr size_t kMostPatterns = 2000;
+  static constexpr uint64_t kKeptPeriods = 48;
+
+ private:
+  struct Tracked {
+    Pattern pattern;
+    Block whole;
+    uint64_t complete_through = 0;  // It already has all that it will get of these periods.
+  };
+
+  void index();
+  void keep_best(const Progress& progress, size_t count, size_t bytes);
+  void give_ids();
+
+  Patterns listed_;
+  std::vector<Tracked> tracked_;
+  std::optional<Matcher> matcher_;  // Of `tracked_`.
+};
+
+}  // namespace tidecp::patterns
