@@ -24,6 +24,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 
 - [The search on a core](search-on-a-core.md)
 - [Checks on cores](checks-on-cores.md)
+- [A refresh in few passes](few-passes.md)
 - [The search, where there is no gap in rank](search.md)
 - [Refreshes](refresh.md)
 - [Why random starts won, and one move in their place](escapes.md)

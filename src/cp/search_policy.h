@@ -104,9 +104,10 @@ struct CheckPolicy {
   double least_misfit = 0.001;
 
   // Rows stray from their least-squares values by a part of what has changed since the last sweep.
-  // The next comes at about this growth, which is more than an hour of an 8-hour window, or once it
-  // would gain `worth_sweeping` at the pace of the last ones.
+  // The next comes at about this growth, or once it would gain `worth_sweeping` at the pace of the
+  // last ones. A window that slides keeps its shape for longer than a tensor that grows.
   double most_unswept = 0.17;
+  double most_unswept_if_sliding = 0.34;
   double worth_sweeping = 0.25;
   double most_unswept_for_looks = 0.5;  // Beyond this only a full refresh will do.
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
@@ -114,7 +115,7 @@ struct CheckPolicy {
   // Bins with up to this share of the energy expire with no sweep, unless a component has more than
   // the second share of what it keeps in them. The fit is then in doubt by the third share of what
   // the rows' step has gained.
-  double most_expiring = 0.07;
+  double most_expiring = 0.17;
   double most_of_a_component = 0.5;
   double drift_of_an_expiry = 0.5;
   double least_come = 0.15;  // Since the last sweep, over what has expired.

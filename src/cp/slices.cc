@@ -1,24 +1,84 @@
 #include "cp/slices.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/parallel.h"
-#include "tensor/cells/stretch.h"
-#include "tensor/files/extent.h"
+#include "tensor/cells/reading.h"
+#include "tensor/files/file_sieve.h"
 #include "tensor/labels/label_set.h"
 
 namespace tidecp::cp {
 namespace {
 
-// The second mode's sums miss the cache, so they are fetched ahead and come last.
-void add_block(const tensor::Block& block, std::span<tensor::Buffer<float>> by_mode) {
-  for (size_t i = 0; i < block.size; ++i) __builtin_prefetch(&by_mode[1][block.index[1][i]]);
-  for (size_t turn = 0; turn < by_mode.size(); ++turn) {
-    const size_t mode = (turn + 2) % by_mode.size();
-    float* sums = by_mode[mode].data();
-    for (size_t i = 0; i < block.size; ++i) sums[block.index[mode][i]] += block.value[i];
-  }
+using Sums = std::vector<tensor::Buffer<float>>;  // By mode.
+
+// Adds each piece's square, times the weight of its time, to its label's sum in every other mode.
+// Each thread needs sums of its own, so there are few unless the pieces far outnumber the labels.
+void add_squares(std::span<const tensor::Stretch> stretches, tensor::BlockSource read,
+                 std::span<const float> weights, Sums& sums) {
+  const size_t time = sums.size();
+  const size_t pieces = count_pieces(stretches);
+  size_t labels = 0;
+  for (const auto& of_mode : sums) labels += of_mode.size();
+  std::vector<Sums> lanes(std::clamp<size_t>(pieces / (labels + 1), 1, thread_count()) - 1);
+  tensor::parallel_if_large(pieces, lanes.size() + 1, [&](size_t lane, int /*slot*/) {
+    Sums& own = lane < lanes.size() ? lanes[lane] : sums;
+    for (size_t mode = own.size(); mode < time; ++mode) own.emplace_back(sums[mode].size(), 0);
+    const auto add = [&](tensor::Block& block) {
+      // The second mode's sums miss the cache, so they are fetched ahead and come last.
+      for (size_t i = 0; i < block.size; ++i) {
+        __builtin_prefetch(&own[1][block.index[1][i]]);
+        const float value = weights[block.index[time][i]] * block.value[i];
+        own[0][block.index[0][i]] += block.value[i] = value * value;
+      }
+      for (size_t mode = time; mode-- > 1;) {
+        float* const of_mode = own[mode].data();
+        for (size_t i = 0; i < block.size; ++i) of_mode[block.index[mode][i]] += block.value[i];
+      }
+    };
+    for (size_t next = lane; next < stretches.size(); next += lanes.size() + 1)
+      read(stretches.subspan(next, 1), add);
+  });
+  tensor::parallel_if_large(pieces, time, [&](size_t mode, int /*slot*/) {
+    for (const Sums& more : lanes)
+      std::ranges::transform(more[mode], sums[mode], sums[mode].begin(), std::plus());
+  });
+}
+
+// The upper half of a float, which is right to 0.4%.
+uint16_t shortened(float sum) { return (std::bit_cast<uint32_t>(sum) + 0x8000) >> 16; }
+float lengthened(uint16_t sum) { return std::bit_cast<float>(uint32_t{sum} << 16); }
+
+// A file's own numbers put its common labels side by side, and spare a look-up for each cell. Its
+// binding keeps their sums, so a file is read for them once, unless only some of its bins count.
+void add_file(const tensor::FileSieve& file, const tensor::LabelSet& bins, double unit,
+              Sums& sums) {
+  const tensor::FileSieve::Rows labels = file.rows({});
+  tensor::Totals held;
+  for (const tensor::ExtentPointer& extent : file.extents()) held += extent->totals();
+  const double own_unit = held.energy > 0 ? held.energy / held.nonzeros : 1;
+  std::vector<float> weights;
+  for (const tensor::Index bin : labels.back())
+    weights.push_back(bins.contains(bin) ? static_cast<float>(1 / std::sqrt(own_unit)) : 0);
+  const auto read = [&] {
+    Sums exact;
+    for (size_t mode = 0; mode < sums.size(); ++mode) exact.emplace_back(labels[mode].size(), 0);
+    add_squares(file.stretches(), std::bind_front(&tensor::FileSieve::read, &file), weights, exact);
+    tensor::Binding::Energies energies;
+    for (const auto& of_mode : exact)
+      std::ranges::transform(of_mode, energies.emplace_back(of_mode.size()).begin(), shortened);
+    return energies;
+  };
+  const auto energies = std::ranges::count(weights, 0) == 0
+                            ? file.extents()[0]->binding().energies_of(held, read)
+                            : std::make_shared<const tensor::Binding::Energies>(read());
+  const auto scale = static_cast<float>(own_unit / unit);
+  parallel_for(sums.size(), [&](size_t mode, int /*slot*/) {
+    for (size_t i = 0; i < labels[mode].size(); ++i)
+      sums[mode][labels[mode][i]] += scale * lengthened((*energies)[mode][i]);
+  });
 }
 
 }  // namespace
@@ -73,36 +133,20 @@ Slices Slices::after(const tensor::Cells& changes, const tensor::Cells& cells) c
   return next;
 }
 
-// Each thread needs sums of its own, so there are few unless the pieces far outnumber the labels.
 void Slices::add(const tensor::Cells& cells) {
-  const int time = cells.modes() - 1;
   const tensor::LabelSet bins = bins_from(first_bin_, cells);
-  const auto scale = static_cast<float>(1 / std::sqrt(unit_));
-  const std::vector<tensor::Stretch> stretches = tensor::stretches_of(cells);
-  std::vector<Sums> lanes(
-      std::clamp<size_t>(cells.pieces() / (3 * cells.label_count() + 1), 1, thread_count()),
-      Sums(time));
-  lanes[0] = std::move(sums_);
-  tensor::parallel_if_large(cells.pieces(), lanes.size(), [&](size_t lane, int /*slot*/) {
-    for (int mode = 0; mode < time; ++mode)
-      lanes[lane][mode].resize(std::max(lanes[lane][mode].size(), cells.labels(mode).size()), 0);
-    tensor::Block block;
-    for (size_t next = lane; next < stretches.size(); next += lanes.size()) {
-      stretches[next].for_each_block([&](const tensor::Run& run, size_t number) {
-        run.decode(number, block);
-        for (size_t i = 0; i < block.size; ++i)
-          block.value[i] = std::pow(scale * block.value[i], 2.0F);
-        for (size_t i = 0; first_bin_ != Key() && i < block.size; ++i)
-          block.value[i] *= bins.contains(block.index[time][i]) ? 1 : 0;
-        add_block(block, lanes[lane]);
-      });
-    }
-  });
-  sums_ = std::move(lanes[0]);
-  tensor::parallel_if_large(cells.pieces(), time, [&](size_t mode, int /*slot*/) {
-    for (const Sums& more : std::span(lanes).subspan(1))
-      std::ranges::transform(more[mode], sums_[mode], sums_[mode].begin(), std::plus());
-  });
+  std::vector<float> weights(cells.labels().back().size());
+  for (const tensor::Index bin : bins.indexes())
+    weights[bin] = static_cast<float>(1 / std::sqrt(unit_));
+  for (int mode = 0; mode < std::ssize(sums_); ++mode)
+    sums_[mode].resize(std::max(sums_[mode].size(), cells.labels(mode).size()), 0);
+  const auto all = [](const tensor::Run& run, size_t number) {
+    return tensor::Marks::first(run.block_size(number));
+  };
+  const auto as_it_is = [](const tensor::Run&, size_t, tensor::Block&) {};
+  add_squares(stretches_of(cells.unsealed_runs()), tensor::Reading{all, as_it_is}, weights, sums_);
+  tensor::FileSieve::for_each(
+      cells, {}, [&](const tensor::FileSieve& file) { add_file(file, bins, unit_, sums_); });
   labels_ = cells.labels();
   if (first_bin_ != Key()) nonzeros_ += nonzeros_from(first_bin_, cells);
 }

@@ -79,6 +79,7 @@ struct Watch {
 
   std::vector<double> shares;  // Of the energy, that each component had at the last look.
   double expired = 0;          // The share of the energy that has expired since the last sweep.
+  bool slides = false;         // Whether cells have expired since then, or with it.
   double futile = 0;           // See search/negative.h.
   // Set while the last inventory of all bins stands: the sum of the best finds of probes since.
   std::optional<double> unlisted;

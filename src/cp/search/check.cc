@@ -16,6 +16,8 @@ namespace {
 // The books and the changes may differ by this share of the allowance, with none missing.
 constexpr double kRoundingOfChanges = 1e-3;
 
+constexpr double kSureErrors = 4;  // No sample is off by so many standard errors.
+
 // The last time bin before which only a few of the team's changes lie, if there are any changes.
 std::optional<Key> first_busy_bin(Context context, const tensor::Cells& recent) {
   Team& team = context.team;
@@ -242,10 +244,12 @@ class Checker {
     if (found.unlisted) watch_.unlisted = found.unlisted;
 
     Summary measured = summary_;
-    if (found.doubt < drift(summary_.accounts)) {
-      const double energy = hadamard(unflattened(summary_.grams, summary_.ids.size())).sum();
-      verdict_.reading = {energy + found.excess - summary_.inner,
-                          summary_.accounts.now.drift - found.doubt};
+    const double error = hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() +
+                         found.excess - summary_.inner;
+    // The measurement counts if it is surer than the books, or shows them to be wrong.
+    const double booked = drift(summary_.accounts);
+    if (found.doubt < booked || std::abs(error) > booked + kSureErrors * found.noise) {
+      verdict_.reading = {error, summary_.accounts.now.drift - found.doubt};
       correct(measured, *verdict_.reading);
     }
 

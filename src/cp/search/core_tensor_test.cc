@@ -62,8 +62,8 @@ TEST_P(CoreTensorTest, ALiftGivesTheLabelsThatWereLeftOutTheirRows) {
     const Factors found = core.shrunk(model);
     const Factors nothing = als.zeros(2);
     Factors lifted = core.lifted(nothing, core.shrunk(nothing), found);
-    als.quick_sweep(lifted);
-    als.quick_sweep(lifted);
+    als.solve_every_host(lifted);
+    als.sweep_every_label(lifted);
     EXPECT_NEAR(als.fit(lifted), als.fit(model), 1e-4);
   });
 }

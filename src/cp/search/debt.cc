@@ -69,12 +69,17 @@ double Debt::of_rivals() const {
   return at_the_look + std::min(since, gain(lead_between(figures_.looked, summary_.accounts.now)));
 }
 
+double Debt::most_unswept() const {
+  return summary_.energy * (watch_.slides && is_plain() ? policy_.check.most_unswept_if_sliding
+                                                        : policy_.check.most_unswept);
+}
+
 // What a sweep would gain beyond that for which it falls due, which the gate's margin covers.
 // However little the last ones gained, the next is taken to be worth it after `most_unswept`.
 double Debt::of_rows() const {
   const Accounts& accounts = summary_.accounts;
   const double due = policy_.check.worth_sweeping * allowance_;
-  const double pace = std::max(figures_.pace, due / (policy_.check.most_unswept * summary_.energy));
+  const double pace = std::max(figures_.pace, due / most_unswept());
   const double absorbed = values_ == tensor::Values::kCount ? kAbsorbedCounts : 0;
   return std::max(pace * changed_since_sweep() - due, 0.0) +
          absorbed * (accounts.now.unexplained - accounts.swept.unexplained);
@@ -124,8 +129,7 @@ std::optional<double> Debt::unlisted() const {
 // such a model is swept unless it has stopped changing.
 bool Debt::sweep_pays() const {
   const double worth = has_ride() ? policy_.effort.still : policy_.check.worth_sweeping;
-  return changed_since_sweep() + summary_.accounts.sweep_after / 2 >
-             policy_.check.most_unswept * summary_.energy ||
+  return changed_since_sweep() + summary_.accounts.sweep_after / 2 > most_unswept() ||
          figures_.pace * changed_since_sweep() > worth * allowance_;
 }
 

@@ -42,6 +42,7 @@ class Debt {
   bool has_kept_shape() const;  // Since the last look.
 
  private:
+  double most_unswept() const;
   double of_rows() const;
   double best_of_probes() const;
   std::vector<Holes> all_holes() const;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/key.h"
+#include "base/parallel.h"
 #include "cp/search/groups.h"
 #include "cp/search/prune.h"
 #include "cp/search/tangle.h"
@@ -122,10 +123,14 @@ class Folder {
     const double enough = kCloseFit * as_vector(worth_)(terms).minCoeff();
     Fitted closest;
     const size_t starts = std::max(kStarts * (width - 1), 1UL);
-    for (size_t start = 0; start < starts && closest.misfit > enough; ++start) {
-      ++starts_;
-      Fitted fit = fitted(grams, width, mix(start));
-      if (fit.misfit < closest.misfit) closest = std::move(fit);
+    std::vector<Fitted> fits(starts);
+    for (size_t start = 0; start < starts && closest.misfit > enough; ++start, ++starts_) {
+      if (const size_t at_once = thread_count(); start % at_once == 0) {
+        parallel_for(std::min(at_once, starts - start), [&](size_t i, int /*slot*/) {
+          fits[start + i] = fitted(grams, width, mix(start + i));
+        });
+      }
+      if (fits[start].misfit < closest.misfit) closest = std::move(fits[start]);
     }
     return closest;
   }

@@ -52,9 +52,8 @@ class Improver {
   Improver(Als& als, Factors& model, uint64_t seed) : als_(als), model_(model), seed_(mix(seed)) {}
 
   Improved run(Effort effort) {
-    const double swept = team_.agree(is_zero(model_)) ? 0 : als_.quick_sweep(model_);
-    const double residual = als_.residual_energy(model_) + swept;
-    Improved found = is_own_core() ? search_here(effort) : search_cores(effort, swept);
+    const double residual = als_.residual_energy(model_) + effort.swept;
+    Improved found = is_own_core() ? search_here(effort) : search_cores(effort);
     found.gain = residual - als_.residual_energy(model_);
     return team_.agree(found);
   }
@@ -77,6 +76,7 @@ class Improver {
   }
 
   Improved search_here(Effort effort) {
+    effort.swept = 0;
     Search search(als_, std::move(model_), seed_);
     run_plan(search, effort, seed_, [this] { show_life(); });
     Improved found = left_out(search);
@@ -86,16 +86,19 @@ class Improver {
 
   // Another core is drawn if the lift has shown this one to mislead, or if the new model calls for
   // a finer one. A decisive pattern that is still left out gets a second chance too.
-  Improved search_cores(Effort effort, double gained) {
+  Improved search_cores(Effort effort) {
+    double gained = effort.swept;  // By the model's last sweep.
     const EffortPolicy& upsetting = search_policy_.effort;
     Verdict verdict;
     std::optional<double> unlisted;
+    double uncollected = 0;  // Of the last core's lead.
     for (int round = 0; round < policy_.most_cores; ++round) {
       const CoreSize size = team_.agree(core_size());
       Lift core(als_, size, ++seed_);
       // Where a model fits next to nothing, the core's heaviest lone cells outweigh its components.
       effort.doubts_gains =
           !is_zero(model_) && core.grain() > 0 && als_.fit(model_) < search_policy_.very_poor_fit;
+      effort.swept = gained;
       Factors base = core.shrunk(model_);
       Factors found;
       if (team_.is_root()) verdict = search_core(core, base, effort, found);
@@ -104,6 +107,7 @@ class Improver {
       verdict = team_.agree(verdict);
       if (verdict.left_out.unlisted) unlisted = verdict.left_out.unlisted;
       const double gain = verdict.is_worth_lifting ? lift(core, base, found, verdict, gained) : 0;
+      uncollected = verdict.lead - gain;
       if (team_.is_root()) {
         spdlog::debug("a core of {} cells led by {:.2f} allowances, and its lift gained {:.2f}",
                       core.als().layout().cells().pieces(), verdict.lead / allowance(),
@@ -125,7 +129,7 @@ class Improver {
       effort = {.growth = is_confirmed ? upsetting.growth_of_a_load : policy_.growth_of_another,
                 .has_inventory = unlisted || effort.has_inventory};
     }
-    follow_up(gained);
+    follow_up(gained, uncollected);
     verdict.left_out.unlisted = unlisted;
     return verdict.left_out;
   }
@@ -154,15 +158,16 @@ class Improver {
     return verdict;
   }
 
-  // The first sweep solves the sources against only the core's labels, so there are two. Returns
-  // the gain over the model, and sets `gained` to that of the winner's last sweep.
+  // At first the sources are solved against only the core's labels, so a whole sweep follows. It
+  // keeps the faint rows unless much has changed. Returns the gain over the model, and sets
+  // `gained` to that of the winner's last sweep.
   double lift(const Lift& core, const Factors& base, const Factors& found, const Verdict& verdict,
               double& gained) {
     model_.rows.copies.clear();
     Factors challenger = core.lifted(model_, base, found);
-    als_.quick_sweep(challenger);
-    challenger.faint = {};
-    const double last = als_.quick_sweep(challenger);
+    als_.solve_every_host(challenger);
+    if (team_.agree(verdict.lead > allowance())) challenger.faint = {};
+    const double last = als_.sweep_every_label(challenger).of_others;
     const double gain = als_.cost(model_) - als_.cost(challenger);
     if (!team_.agree(gain > (verdict.is_preferred ? -kClearWin * allowance() : 0))) {
       als_.layout().share(model_.rows);
@@ -173,13 +178,14 @@ class Improver {
     return gain;
   }
 
-  // One sweep leaves a much changed model unsettled: its hosts' rows were solved for ports and
-  // times that have since moved.
-  void follow_up(double gained) {
-    if (team_.agree(has_room())) settle(als_, model_, gained);
+  // One sweep leaves a much changed model unsettled. One that creeps has settled on the core, so it
+  // gets long runs on all cells only if its lift has lost much of that.
+  void follow_up(double gained, double uncollected) {
+    if (team_.agree(uncollected > policy_.worth_another * allowance() && has_room()))
+      settle(als_, model_, gained);
     for (int done = 0; done < policy_.most_follow_ups; ++done) {
       if (!team_.agree(gained > policy_.worth_another * allowance())) return;
-      gained = als_.quick_sweep(model_);
+      gained = als_.sweep_every_label(model_).of_others;
     }
   }
 

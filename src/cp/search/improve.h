@@ -16,7 +16,8 @@ struct Improved {
   std::optional<double> unlisted;  // Of its inventory, if it has taken one. See inventory.h.
 };
 
-// `model` is zero, or has a good time mode. Afterwards it is swept. Collective.
+// `model` is zero, or has just gained `effort.swept` by a sweep. Afterwards it is swept.
+// Collective.
 Improved improve(Als& als, Factors& model, Effort effort, uint64_t seed);
 
 }  // namespace tidecp::cp

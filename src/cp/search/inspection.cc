@@ -124,7 +124,8 @@ class Inspection {
         variance += (1 - 1 / core_.weights()[mode][i]) * term * term;
       }
     }
-    look.doubt = 2 * std::sqrt(variance) + kRounding * hadamard(model.grams).sum();
+    look.noise = std::sqrt(variance);
+    look.doubt = 2 * look.noise + kRounding * hadamard(model.grams).sum();
   }
 
   const Settings& settings_;

@@ -22,7 +22,8 @@ struct Look {
   // <X - M, M>, which is zero for a model whose rows are all least-squares ones. So it has far less
   // noise in a sample than <X, M> has.
   double excess = 0;
-  double doubt = 0;  // Twice its standard error, and a little for rounding.
+  double noise = 0;  // Its standard error.
+  double doubt = 0;  // Twice that, and a little for rounding.
 };
 
 // The same for a core of all cells. It takes no inventory while the watch has `unlisted`.

@@ -6,6 +6,7 @@
 #include "cp/search/search.h"
 #include "cp/search_policy.h"
 #include "cp/solve/als.h"
+#include "cp/update_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -182,7 +183,7 @@ TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
   EXPECT_FALSE(is_strong(3'000'001));
   const double inner = model.inner;
   als.measure(model);
-  EXPECT_NEAR(inner / model.inner, 1, 1e-5);
+  EXPECT_NEAR(inner / model.inner, 1, 5e-5);  // What floats may lose in a server's row.
 }
 
 TEST(LargeTensor, ARefreshClearsTheUncertaintyBeforeItEnds) {
@@ -423,8 +424,10 @@ TEST(OpenBins, AProbeTakesThePlaceOfALookUnlessTheyMayHoldACampaign) {
 }
 
 TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {
-  Replay replay(
-      {.settings = {.rank = 2}, .values = tensor::Values::kBinary, .retained_bins = kHours});
+  const SearchPolicy policy{.check = {.most_expiring = 0.5 / kHours}};
+  Replay replay({.settings = {.rank = 2, .search = &policy},
+                 .values = tensor::Values::kBinary,
+                 .retained_bins = kHours});
   for (uint64_t hour = 0; hour < kHours; ++hour) replay.load(large_hour(hour));
   refresh_now(replay);
   const std::vector<ComponentId> ids = live_ids(replay.summary());
@@ -462,7 +465,7 @@ TEST(Expiry, OfASmallPartTakesNoSweepAndLeavesRightRows) {
     refresh_now(replay);
     replay.forget_costs();
     for (uint64_t first = 1;; ++first) {
-      ASSERT_LE(first, 5);
+      ASSERT_LE(first, 9);
       replay.round(flows_of(first + kBins - 1));
       const auto error = [&] { return std::abs(fit(replay.summary()) - replay.exact_fit()); };
       const double of_the_rounds = error();
@@ -479,8 +482,30 @@ TEST(Expiry, OfASmallPartTakesNoSweepAndLeavesRightRows) {
                     hours / kBins, 0.005 + 0.03 * hours / kBins);
       }
     }
-    EXPECT_GE(replay.costs().expiries.calls, 3);
+    EXPECT_GE(replay.costs().expiries.calls, 6);
     EXPECT_TRUE(replay.summary().exact);
+  }
+}
+
+// A core takes two passes, and one more for the slices of a new file. A sweep takes four, since
+// these files have few cells for their ports. A lift takes a sweep and two passes.
+TEST(LargeTensor, ARefreshReadsEachFileAFewTimes) {
+  const UpdatePolicy large{.cheap_cells = 0};
+  for (const size_t members : {1, 3}) {
+    Replay replay({.settings = {.rank = 3, .update = &large},
+                   .values = tensor::Values::kBinary,
+                   .members = members,
+                   .seals = true});
+    const auto passes_after = [&](const tensor::Entries& entries) {
+      replay.load(entries);
+      refresh_now(replay);
+      return replay.passes_over_files();
+    };
+    for (uint64_t hour = 0; hour + 1 < kHours; ++hour) replay.load(large_hour(hour));
+    EXPECT_LT(passes_after(large_hour(kHours - 1)), 9.5);
+    EXPECT_LT(passes_after(noise(10'000, kHours - 1, 400'000, 100)), 6.5);
+    EXPECT_LT(passes_after(scan(3'000'000, 23, 50'000)), 12.5);
+    EXPECT_NEAR(predicted(replay, {key(3'000'000), key(7), key(23), key(kHours - 1)}), 1, 0.01);
   }
 }
 

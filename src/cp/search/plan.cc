@@ -29,7 +29,7 @@ Factors random_start(Search& search, size_t number, uint64_t seed) {
     als.sweep(start, Restraint::kReadable, kOrders[number / 2 % kOrders.size()]);
   als.accelerate(start, policy.long_run, policy.settled_start);
   // Most nonnegative starts lose a column or two, and no sweep brings those back.
-  if (hadamard(start.grams).diagonal().minCoeff() > 0) return start;
+  if (!settings.nonnegative() || hadamard(start.grams).diagonal().minCoeff() > 0) return start;
   return search.regrown(std::move(start.rows));
 }
 
@@ -85,7 +85,7 @@ class Plan {
     if (fit() < kPromisedRatio) leave_optimum();
     if (const int free = std::min<double>(effort_.sweeps / 3, policy_.long_run); free >= 2)
       als_.accelerate(search_.best(), free, policy_.settled);
-    settle(als_, search_.best(), gained_);
+    settle(als_, search_.best(), gained_ + effort_.swept);
     int faint = 0;
     while (faint < policy_.most_wins && search_.try_faint()) ++faint;
     note("settling", 0);

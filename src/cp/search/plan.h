@@ -11,6 +11,7 @@ struct Effort {
   double growth = 0;     // The share of the tensor's energy that has changed.
   double sudden = 0;     // The energy of the best pattern that checks have found in those changes.
   double unchecked = 0;  // That of the changes which no check has seen. Any find may lie in them.
+  double swept = 0;      // The energy that the last sweep of all cells has gained.
   bool has_inventory = false;  // The last one stands, since they have found little.
   // The *free work*, in sweeps, which may be spent however little has changed. It is a fixed
   // amount, so for a large tensor it is a small part of one sweep.

@@ -83,7 +83,7 @@ class Refresher {
     const double come = debt.changed_since_sweep() / summary_.energy;
     if (!team_.agree(debt.is_plain() && !debt.sweep_pays() && gone <= policy_.most_expiring &&
                      come >= policy_.least_come * (gone + watch_->expired) &&
-                     std::max(come, watch_->expired) + gone <= policy_.most_unswept)) {
+                     std::max(come, watch_->expired) + gone <= policy_.most_unswept_if_sliding)) {
       return std::nullopt;
     }
     std::optional<Model> model = without_expired(
@@ -94,6 +94,7 @@ class Refresher {
     // No rival gains by the loss of whole bins, but the components lose.
     Watch next = *watch_;
     next.expired += gone;
+    next.slides = true;
     next.held = watch_->held.filter([&](const tensor::Block& block, size_t i) {
       const int time = watch_->held.modes() - 1;
       return watch_->held.labels(time)[block.index[time][i]] >= expired.first_kept;
@@ -154,16 +155,15 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
       frozen.shown ? pack(als.warm_start(*frozen.shown)) : std::vector<PackedRows>();
   Factors incumbent = als.warm_start(frozen);
   if (!frozen.shown) start = pack(incumbent);
-  // Rounds keep the time mode of a large tensor well enough to start a sweep with.
-  const bool is_trusted = summary_.accounts.trusted();
-  if (!is_trusted || pieces_ < context.settings.search->large_cells) {
-    const double gain = als.solve_time(incumbent);
-    if (!is_trusted && !is_inherited(summary_) && pieces_ >= context.settings.search->large_cells) {
-      effort_.unchecked = std::abs(als.energy() - summary_.energy) + summary_.accounts.now.changed -
-                          summary_.accounts.checked.changed;
-      effort_.growth =
-          growth_of_distrusted(summary_, als.energy(), als.residual_energy(incumbent) + gain);
-    }
+  const bool is_zero = context.team.agree(hadamard(incumbent.grams).trace() == 0);
+  const Als::Gains gains = is_zero ? Als::Gains() : als.sweep_every_label(incumbent);
+  effort_.swept = gains.of_others;
+  if (!summary_.accounts.trusted() && !is_inherited(summary_) &&
+      pieces_ >= context.settings.search->large_cells) {
+    effort_.unchecked = std::abs(als.energy() - summary_.energy) + summary_.accounts.now.changed -
+                        summary_.accounts.checked.changed;
+    effort_.growth = growth_of_distrusted(
+        summary_, als.energy(), als.residual_energy(incumbent) + gains.of_time + gains.of_others);
   }
   if (expired && als.energy() > 0)
     effort_.growth = std::min(effort_.growth + std::abs(summary_.energy / als.energy() - 1), 1.0);
@@ -216,6 +216,7 @@ Refreshed Refresher::sweep(bool expired) {
   Summary& summary = swept.model.summary;
   Improved& found = swept.found;
   Watch watch{.figures = {.rivals = std::move(found.rivals), .holes = std::move(found.holes)},
+              .slides = expired,
               .futile = found.futile};
   if (watch_ != nullptr) {
     const Debt before = debt(summary_, *watch_);

@@ -361,19 +361,25 @@ Race run_race(const tensor::Cells& sample, const MissedCells& cells, const Odds&
   }
   std::vector<size_t> winners;
   Race race;
-  for (auto next = times.begin(), sorted = next; next != times.end() && race.size() < count;
-       ++next) {
-    // Few cells need to finish, so they are put in order a stretch at a time.
+  const auto is_like_a_winner = [&](std::pair<double, size_t> it) {
+    return std::ranges::any_of(winners, [&](size_t winner) {
+      return alike(cells[winner].index, cells[it.second].index, sample.modes(), one_per_host);
+    });
+  };
+  auto end = times.end();
+  for (auto next = times.begin(), sorted = next; next != end && race.size() < count; ++next) {
+    // Few cells need to finish, so they are put in order a stretch at a time. If the winners are
+    // few, as in the logs of one host, they have ruled out most of the rest.
     if (next == sorted) {
-      sorted += std::min<ptrdiff_t>(3 * (next - times.begin()) + 256, times.end() - next);
-      std::nth_element(next, sorted, times.end());
+      if (!race.empty() && 2 * race.size() < count)
+        end = std::remove_if(next, end, is_like_a_winner);
+      if (next == end) break;
+      sorted += std::min<ptrdiff_t>(3 * (next - times.begin()) + 256, end - next);
+      std::nth_element(next, sorted, end);
       std::sort(next, sorted);
     }
+    if (is_like_a_winner(*next)) continue;
     const size_t i = next->second;
-    const auto like = [&](size_t winner) {
-      return alike(cells[winner].index, cells[i].index, sample.modes(), one_per_host);
-    };
-    if (std::ranges::any_of(winners, like)) continue;
     winners.push_back(i);
     Seed& cell = race.emplace_back();
     for (int mode = 0; mode < sample.modes(); ++mode) {

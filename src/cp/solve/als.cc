@@ -42,11 +42,13 @@ Eigen::ArrayXd cancelled(const Small& overlap) {
 }
 
 // The mode before time comes right after it, which lets the kernels share most of a pass.
-std::vector<int> time_near_last(int modes) {
-  std::vector<int> order(modes);
-  std::iota(order.begin(), order.end(), 0);
-  std::swap(order[modes - 2], order[modes - 1]);
-  return order;
+std::vector<int> modes_in(Order order, int modes) {
+  std::vector<int> all(modes);
+  std::iota(all.begin(), all.end(), 0);
+  if (order == Order::kByNumber) return all;
+  std::rotate(all.begin(), all.end() - 2, all.end());
+  std::swap(all[0], all[1]);
+  return all;
 }
 
 Shards random_rows(const Layout& layout, int width, uint64_t seed, Signs signs) {
@@ -216,19 +218,22 @@ bool Als::measure_if_close(Factors& factors, double fit) const {
 }
 
 double Als::sweep(Factors& factors, Restraint restraint, Order order) const {
-  std::vector<int> modes = time_near_last(layout_.modes());
-  std::rotate(modes.begin(), modes.end() - 2, modes.end());
-  if (order == Order::kByNumber) std::ranges::sort(modes);
-  return solve(factors, modes, restraint);
+  const Gains gains = solve(factors, modes_in(order, layout_.modes()), restraint);
+  return gains.of_time + gains.of_others;
 }
 
-double Als::solve_time(Factors& factors) const {
-  return solve(factors, std::array{layout_.modes() - 1}, Restraint::kReadable);
+void Als::solve_time(Factors& factors) const {
+  solve(factors, std::array{layout_.modes() - 1}, Restraint::kReadable);
 }
 
-double Als::quick_sweep(Factors& factors) const {
-  return solve(factors, time_near_last(layout_.modes()), Restraint::kReadable,
+Als::Gains Als::sweep_every_label(Factors& factors) const {
+  return solve(factors, modes_in(Order::kTimeFirst, layout_.modes()), Restraint::kReadable,
                /*every_label=*/true);
+}
+
+void Als::solve_every_host(Factors& factors) const {
+  solve(factors, modes_in(Order::kByNumber, layout_.modes() - 2), Restraint::kReadable,
+        /*every_label=*/true);
 }
 
 // Faint rows that were kept are no longer so if their component has grown manyfold.
@@ -240,21 +245,21 @@ void Als::complete(Factors& factors) const {
     if (layout_.team().agree(held > 2 * kFaintShare * energy_)) faint.reset();
     lacking |= !faint;
   }
-  if (lacking) quick_sweep(factors);
+  if (lacking) sweep_every_label(factors);
 }
 
 tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint restraint,
-                               tensor::Sweep* passes) const {
+                               tensor::Sweep& passes) const {
   tensor::Matrix& own = factors.rows.own[mode];
   tensor::Matrix kept;
   tensor::Matrix& sums = first ? kept : own;
-  layout_.mttkrp(factors.rows, mode, sums, passes);
+  layout_.mttkrp(factors.rows, mode, sums, &passes);
   return solver(factors.grams, mode, restraint).solve(sums, own);
 }
 
 // A source with one cell may be a new client of a large service, so mode 0 has no floor. Such a
-// mode is never the last of a sweep, so this gives no `inner`.
-tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) const {
+// mode is never the first of a whole sweep, so this gives no `inner_before`.
+tensor::Solved Als::solve_every_label(Factors& factors, int mode) const {
   Shards& rows = factors.rows;
   const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
   const RowSolver solver = this->solver(factors.grams, mode, Restraint::kReadable);
@@ -262,20 +267,23 @@ tensor::Solved Als::solve_every_label(Factors& factors, int mode, bool first) co
   Sorter sorter(layout_.keys(mode).size(), weights, faint_below(mode));
   tensor::Solved solved;
   const auto solve_slab = [&](tensor::Matrix& sums, const tensor::Subset* slab) {
-    if (first) solved.inner_before += dot(sums, slab, rows.own[mode], rows.core[mode].get());
-    sorter.add(sums, slab, solver.solve(sums, sums).gram);
+    const tensor::Solved some = solver.solve(sums, sums);
+    solved.inner += some.inner;
+    sorter.add(sums, slab, some.gram);
   };
   layout_.mttkrp(rows, mode, mode == 0 ? nullptr : &least, solve_slab);
   solved.gram = sorter.finish(mode, rows);
-  factors.faint[mode] = std::move(sorter).faint();
+  solved.inner -=
+      factors.faint[mode].emplace(std::move(sorter).faint()).energy(factors.grams, mode);
   return solved;
 }
 
-double Als::solve(Factors& factors, std::span<const int> order, Restraint restraint,
-                  bool every_label) const {
+Als::Gains Als::solve(Factors& factors, std::span<const int> order, Restraint restraint,
+                      bool every_label) const {
   tensor::Sweep passes;
   const double energy_before = hadamard(factors.grams).sum();
-  Small inners = Small::Zero(2, 1);  // <X, M> before and after: the MTTKRPs give both for free.
+  double before = 0;  // The residual's energy, before the first mode and after it.
+  double between = 0;
   for (const int mode : order) {
     // A_n = MTTKRP_n(X; A) (* A_k'A_k)^-1
     const bool first = mode == order.front();
@@ -283,23 +291,21 @@ double Als::solve(Factors& factors, std::span<const int> order, Restraint restra
     // Rounds keep the faint rows of later modes well enough to tell when one has become strong.
     const bool widens = every_label && may_be_faint(mode) && (mode == 0 || !faint);
     if (widens || !every_label) faint.reset();
-    tensor::Solved solved =
-        widens ? solve_every_label(factors, mode, first)
-               : solve_core(factors, mode, first, restraint, order.size() > 1 ? &passes : nullptr);
-    if (first) inners(0) = solved.inner_before;
-
+    tensor::Solved solved = widens ? solve_every_label(factors, mode)
+                                   : solve_core(factors, mode, first, restraint, passes);
     factors.grams[mode] = std::move(solved.gram);
-    std::vector<Small*> sums{&factors.grams[mode]};
+    // The MTTKRPs give <X, M> for free.
+    Small inners = Eigen::Vector2d(solved.inner_before, solved.inner);
+    std::vector<Small*> sums{&factors.grams[mode], &inners};
     if (widens) sums.push_back(&faint->gram);
-    if (mode == order.back()) {
-      inners(1) = solved.inner;
-      sums.push_back(&inners);
-    }
     layout_.share(factors.rows, mode);
     sum_over(layout_.team(), sums);
+    factors.inner = inners(1);
+    if (!first) continue;
+    before = energy_ - 2 * inners(0) + energy_before;
+    between = residual_energy(factors);
   }
-  factors.inner = inners(1);
-  return energy_ - 2 * inners(0) + energy_before - residual_energy(factors);
+  return {before - between, between - residual_energy(factors)};
 }
 
 void Als::converge(Factors& factors, int most, double tolerance, Order order) const {

@@ -81,12 +81,19 @@ class Als {
                Order order = Order::kTimeFirst) const;
 
   // The same for only the time mode. It costs what measure() does.
-  double solve_time(Factors& factors) const;
+  void solve_time(Factors& factors) const;
 
-  // A sweep that starts with mode 0, for factors whose time mode is good already. It solves the row
-  // of every label against the core, a slab at a time, and those that are strong are the new core.
-  // A later mode that has its faint rows already keeps them, and its core.
-  double quick_sweep(Factors& factors) const;
+  // A sweep in the faster order that solves the row of every label against the core, a slab at a
+  // time. Those that are strong are the new core. A mode after the first that has its faint rows
+  // already keeps them, and its core. The hosts come last, so their rows are least-squares ones.
+  struct Gains {
+    double of_time = 0;  // That mode comes first, and rounds or a load may have left it behind.
+    double of_others = 0;
+  };
+  Gains sweep_every_label(Factors& factors) const;
+
+  // The same for only the modes before the last two, or for mode 0 if there are three.
+  void solve_every_host(Factors& factors) const;
 
   // Makes that sweep unless the factors have their faint rows already.
   void complete(Factors& factors) const;
@@ -104,11 +111,11 @@ class Als {
   void stand_for(double energy, uint64_t nonzeros, tensor::Values values);
 
  private:
-  double solve(Factors& factors, std::span<const int> order, Restraint restraint,
-               bool every_label = false) const;
+  Gains solve(Factors& factors, std::span<const int> order, Restraint restraint,
+              bool every_label = false) const;
   tensor::Solved solve_core(Factors& factors, int mode, bool first, Restraint restraint,
-                            tensor::Sweep* passes) const;
-  tensor::Solved solve_every_label(Factors& factors, int mode, bool first) const;
+                            tensor::Sweep& passes) const;
+  tensor::Solved solve_every_label(Factors& factors, int mode) const;
   bool may_be_faint(int mode) const;
   double faint_below(int mode) const;
   Floor floor(const PerMode& grams, int mode) const;

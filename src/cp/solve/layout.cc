@@ -13,7 +13,11 @@ using tensor::Subset;
 
 namespace {
 
-constexpr size_t kCellsForSlabByte = 2;
+// A slab of a mode after the first costs a pass over the cells, so it may take this much for each
+// of them, if that is no more than the share of a search's memory.
+constexpr double kSlabBytesPerCell = 2;
+constexpr double kLeastSlabBytesPerCell = 0.5;
+constexpr double kSlabShare = 0.4;
 constexpr size_t kMostCountedSealedCells = size_t{1} << 30;  // They bring no memory with them.
 
 void run_kernel(const tensor::Cells& cells, tensor::Factors factors, int mode, Matrix& out,
@@ -59,7 +63,10 @@ Sums joined(std::vector<Sums> slabs) {
 }  // namespace
 
 Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes, Rider* rider)
-    : team_(context.team), cells_(std::move(cells)), slab_bytes_(slab_bytes) {
+    : team_(context.team),
+      cells_(std::move(cells)),
+      slab_bytes_(slab_bytes),
+      spare_bytes_(kSlabShare * context.settings.search_bytes) {
   if (cells_.empty() && cells_.named().back().empty())
     cells_ = tensor::Cells(context.settings.modes, cells_.values());
   check(modes() == context.settings.modes, "the cells have the model's modes");
@@ -182,7 +189,9 @@ void Layout::share(Shards& rows, int first_mode, int end_mode) const {
 size_t Layout::slab_rows(int mode, size_t cols) const {
   const size_t sealed = cells_.sealed().pieces();
   const size_t cells = cells_.pieces() - sealed + std::min(sealed, kMostCountedSealedCells);
-  const size_t bytes = mode == 0 ? slab_bytes_ : std::max(slab_bytes_, cells / kCellsForSlabByte);
+  const double earned =
+      std::clamp(spare_bytes_, kLeastSlabBytesPerCell * cells, kSlabBytesPerCell * cells);
+  const size_t bytes = mode == 0 ? slab_bytes_ : std::max<size_t>(slab_bytes_, earned);
   return bytes / (sizeof(float) * std::max(cols, Matrix::kPadding));
 }
 

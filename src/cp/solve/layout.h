@@ -41,7 +41,7 @@ struct Sums {
 class Layout {
  public:
   // A mode with many labels is worked on in *slabs* of them, whose rows may take `slab_bytes`. Each
-  // slab of a mode after the first costs a pass over the cells, so it may also take half a byte a
+  // slab of a mode after the first costs a pass over the cells, so it may also take two bytes a
   // cell. A rider travels with the keys.
   static constexpr size_t kSlabBytes = size_t{64} << 20;
   Layout(Context context, tensor::Cells cells, size_t slab_bytes = kSlabBytes,
@@ -131,6 +131,7 @@ class Layout {
   Team& team_;
   tensor::Cells cells_;
   size_t slab_bytes_;
+  double spare_bytes_;
   std::vector<std::vector<Key>> keys_;
   std::vector<tensor::LabelSet> named_;
   std::vector<Junction> junctions_;  // One for each hop, from the cells to the owners.

@@ -62,7 +62,7 @@ void compare_core_with_whole(Team& team) {
   const Context context{team, placement, {}};
   const auto cells = tensor::Cells::of(noise(6000, 0, 4000, team.seat()), {});
   const Als als(context, cells);
-  const Layout slabs(context, cells, 5000);
+  const Layout slabs({team, placement, {.search_bytes = 0}}, cells, 5000);
   Shards rows = als.random(5, 1).rows;
   Shards core{rows.own};
   for (const int mode : {0, 1}) {

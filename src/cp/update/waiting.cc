@@ -226,19 +226,17 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
   const Cells none(context.settings.modes, all.values());
   const BinsToRead reading{{filling_bin(context, swept, frozen)}, &all};
   swept.patience = frozen.patience;
-  swept.upkeep = may_lag(context, swept) ? frozen.upkeep : RowUpkeep();
+  // A new component has come by two solves of the hosts, which leave nothing to keep up.
+  const bool has_new = swept.summary.next_id != frozen.summary.next_id;
+  swept.upkeep = may_lag(context, swept) && !has_new ? frozen.upkeep : RowUpkeep();
   if (owes_rows(swept)) swept.upkeep.unsolved = 0;
   if (!may_lag(context, swept)) {
     swept.open = round(context, swept, none, reading).open;
     return swept;
   }
   swept.settled = frozen.settled;
-  // The last sweep has moved a new component's time column after it had solved the hosts. Nor
-  // does a sample of the sources show which destinations it has left behind.
-  const bool has_new = swept.summary.next_id != frozen.summary.next_id;
-  swept = has_new || is_cheap(context, swept)
-              ? solve_hosts(context, swept, all)
-              : check_hosts(context, rejudge(context, swept, all), all);
+  swept = is_cheap(context, swept) ? solve_hosts(context, swept, all)
+                                   : check_hosts(context, rejudge(context, swept, all), all);
   const Model summed = flush_round(context, swept, none, reading,
                                    {most_waiting(*context.settings.update, swept), 1, 0});
   swept.open = summed.open;

@@ -140,6 +140,8 @@ size_t Binding::bytes() const {
   size_t sum = sizeof *this + kDirectoryBytesPerPage * file_->page_count();
   for (const Buffer<Index>& indexes : indexes_) sum += indexes.size() * sizeof(Index);
   const std::scoped_lock lock(mutex_);
+  for (size_t mode = 0; energies_.result && mode < energies_.result->size(); ++mode)
+    sum += (*energies_.result)[mode].size() * sizeof(uint16_t);
   return sum + (inverse_.sources ? inverse_.sources->bytes() : 0) +
          (inverse_.seconds ? inverse_.seconds->bytes() : 0);
 }
@@ -178,16 +180,27 @@ void Binding::translate(int mode, std::span<uint32_t> numbers) const {
   mode == 1 ? translate_cold(indexes, numbers) : tensor::translate(indexes, numbers);
 }
 
+template <class Result>
+std::shared_ptr<const Result> Binding::recall(Memo<Result>& memo, Totals cells,
+                                              absl::FunctionRef<Result()> find) const {
+  if (const std::scoped_lock lock(mutex_);
+      memo.result && memo.cells.nonzeros == cells.nonzeros && memo.cells.digest == cells.digest) {
+    return memo.result;
+  }
+  auto found = std::make_shared<const Result>(find());
+  const std::scoped_lock lock(mutex_);
+  memo = {cells, found};
+  return found;
+}
+
 std::shared_ptr<const Binding::Named> Binding::named_by(Totals cells,
                                                         absl::FunctionRef<Named()> find) const {
-  if (const std::scoped_lock lock(mutex_);
-      named_ && naming_.nonzeros == cells.nonzeros && naming_.digest == cells.digest) {
-    return named_;
-  }
-  auto found = std::make_shared<const Named>(find());
-  const std::scoped_lock lock(mutex_);
-  naming_ = cells;
-  return named_ = std::move(found);
+  return recall(named_, cells, find);
+}
+
+std::shared_ptr<const Binding::Energies> Binding::energies_of(
+    Totals cells, absl::FunctionRef<Energies()> find) const {
+  return recall(energies_, cells, find);
 }
 
 }  // namespace tidecp::tensor

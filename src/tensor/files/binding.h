@@ -80,7 +80,22 @@ class Binding {
   // for cells with the same totals.
   std::shared_ptr<const Named> named_by(Totals cells, absl::FunctionRef<Named()> find) const;
 
+  // The same for the energies of their slices, in the caller's own code.
+  using Energies = std::vector<Buffer<uint16_t>>;
+  std::shared_ptr<const Energies> energies_of(Totals cells,
+                                              absl::FunctionRef<Energies()> find) const;
+
  private:
+  // What was last worked out from some of the file's cells.
+  template <class Result>
+  struct Memo {
+    Totals cells;
+    std::shared_ptr<const Result> result;
+  };
+  template <class Result>
+  std::shared_ptr<const Result> recall(Memo<Result>& memo, Totals cells,
+                                       absl::FunctionRef<Result()> find) const;
+
   const std::shared_ptr<const CellFile> file_;
   const Stamp stamp_;
   const std::vector<Labels> labels_;
@@ -91,8 +106,8 @@ class Binding {
   mutable std::mutex mutex_;  // Guards the rest. It is not held during a read.
   mutable Inverse inverse_;
   mutable size_t looked_up_ = 0;
-  mutable Totals naming_;
-  mutable std::shared_ptr<const Named> named_;
+  mutable Memo<Named> named_;
+  mutable Memo<Energies> energies_;
 };
 
 using BindingPointer = std::shared_ptr<const Binding>;

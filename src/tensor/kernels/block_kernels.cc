@@ -207,6 +207,12 @@ void add_log1p(Block& block, std::span<const double, kBlockCells> counts, float 
                     HWY_ATTR { block.value[i] += sign * value_of(Values::kLog1p, counts[i]); });
 }
 
+void set_counts(Block& block, std::span<const double, kBlockCells> counts) {
+  const size_t size = block.size;
+  for (size_t i = 0; i < size; ++i)
+    block.value[i] = static_cast<float>(value_of(Values::kCount, counts[i]));
+}
+
 void pair_indexes(Block& block, int mode, const Index* shifts) {
   const hn::CappedTag<Index, 16> d;
   const hn::RebindToSigned<decltype(d)> di;
@@ -278,6 +284,7 @@ HWY_EXPORT(rank_among_marks);
 HWY_EXPORT(renumber_column);
 HWY_EXPORT(add_values);
 HWY_EXPORT(add_log1p);
+HWY_EXPORT(set_counts);
 HWY_EXPORT(pair_indexes);
 HWY_EXPORT(nonzero_rows);
 HWY_EXPORT(draw_cells);
@@ -342,6 +349,10 @@ void add_values(Block& block, std::span<const uint32_t, kBlockCells> counts, flo
 
 void add_log1p(Block& block, std::span<const double, kBlockCells> counts, float sign) {
   HWY_DYNAMIC_DISPATCH(add_log1p)(block, counts, sign);
+}
+
+void set_counts(Block& block, std::span<const double, kBlockCells> counts) {
+  HWY_DYNAMIC_DISPATCH(set_counts)(block, counts);
 }
 
 void pair_indexes(Block& block, int mode, const Index* shifts) {

@@ -55,6 +55,9 @@ void add_values(Block& block, std::span<const uint32_t, kBlockCells> counts, flo
 // The same for any counts, if the values are kLog1p.
 void add_log1p(Block& block, std::span<const double, kBlockCells> counts, float sign);
 
+// Sets each cell's value to its count, as kCount does.
+void set_counts(Block& block, std::span<const double, kBlockCells> counts);
+
 // Makes each index in the mode after `mode` stand for a pair, by adding shifts[index in `mode`].
 void pair_indexes(Block& block, int mode, const Index* shifts);
 

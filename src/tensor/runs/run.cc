@@ -19,10 +19,12 @@ void set_values(const Column& before, const Column& after, const ValueTable& val
            (counts.coding.style != Style::kDoubles && counts.coding.most() < ValueTable::kSize);
   };
   alignas(64) std::array<double, kBlockCells> counts;
+  const bool has_before = before.coding.style == Style::kDoubles || before.coding.most() > 0;
   if (!fits_floats(before) || !fits_floats(after)) {
+    after.counts(counts.data());
+    if (value.values() == Values::kCount && !has_before) return set_counts(out, counts);
     std::array<double, kBlockCells> befores;
     before.counts(befores.data());
-    after.counts(counts.data());
     for (size_t i = 0; i < out.size; ++i)
       out.value[i] = static_cast<float>(value(counts[i]) - value(befores[i]));
     return;
@@ -38,7 +40,7 @@ void set_values(const Column& before, const Column& after, const ValueTable& val
   };
   out.value.fill(0);
   add(after, 1);
-  if (before.coding.style == Style::kDoubles || before.coding.most() > 0) add(before, -1);
+  if (has_before) add(before, -1);
 }
 
 }  // namespace

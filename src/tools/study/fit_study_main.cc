@@ -93,6 +93,9 @@ int run(int argc, char** argv) {
   app.add_option("--hours", spec.hours);
   app.add_option("--retain-bins", setup.retained_bins, "The newest bins are kept, or with 0 all");
   app.add_option("--preload", setup.preload, "Entries to load at once, before the study starts");
+  app.add_option("--preload-refreshes", setup.preload_refreshes, "Each at twice the last size")
+      ->check(CLI::Range(1, 32));
+  app.add_flag("--seal", setup.seals, "Keep the closed time bins in files, and count their reads");
   app.add_option("--batch-entries", spec.batch_entries)->check(CLI::PositiveNumber);
   app.add_option("--rank", setup.settings.rank)->check(CLI::Range(1, kMaxRank));
   app.add_option("--effort", setup.settings.effort, "Scales the free work on a small tensor");

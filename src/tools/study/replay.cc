@@ -123,6 +123,35 @@ void Replay::finish_flush() {
   costs_.flushes += cost;
 }
 
+void Replay::seal() {
+  for (auto bin = bins_.lower_bound(first_unsealed_); bin != bins_.end(); ++bin) {
+    if (first_unsealed_ = *bin; std::next(bin) == bins_.end()) break;
+    run([&](cp::Context /*context*/, Member& member) {
+      const auto file = std::make_shared<sealed::MemoryFile>();
+      const auto reader = std::make_shared<sealed::Reader>(
+          file, sealed::write_file(*file, member.store, {*bin, *bin}));
+      member.store.seal(reader, 0);
+      const auto& pages = reader->directory().pages;
+      member.files.push_back({file, pages.empty() ? 0 : pages.back().part.end()});
+    });
+  }
+  for (Member& member : members_) {
+    for (const SealedBin& bin : member.files) bin.file->read_bytes = 0;
+  }
+}
+
+double Replay::passes_over_files() const {
+  double read = 0;
+  double held = 0;
+  for (const Member& member : members_) {
+    for (const SealedBin& bin : member.files) {
+      read += bin.file->read_bytes;
+      held += bin.page_bytes;
+    }
+  }
+  return held > 0 ? read / held : 0;
+}
+
 void Replay::start_refresh() {
   const bool expiring = must_expire();
   while (must_expire()) window_start_ = *bins_.erase(bins_.begin());
@@ -136,6 +165,7 @@ void Replay::start_refresh() {
       return;
     }
   }
+  if (setup_.seals) seal();
   std::optional<HeapWatch> heap;
   if (spdlog::should_log(spdlog::level::debug)) heap.emplace();
   const Cost cost = run([&](cp::Context context, Member& member) {
@@ -161,9 +191,11 @@ void Replay::start_refresh() {
   (members_[0].refreshed.value().is_swept ? costs_.sweeps : costs_.expiries) += cost;
   if (heap) {
     spdlog::debug(
-        "it took {:.2f} s of processor time and {:.0f} MB of memory, and sent {:.0f} MB in {} "
-        "collectives",
-        cost.cpu_seconds, heap->rise() / 1e6, cost.traffic.bytes / 1e6, cost.traffic.collectives);
+        "it took {:.2f} s of processor time for {} cells and {:.0f} MB of memory, read the files "
+        "{:.1f} times, and sent {:.0f} MB in {} collectives, for a fit of {:.5f}",
+        cost.cpu_seconds, members_[0].refreshed.value().model.summary.nonzeros, heap->rise() / 1e6,
+        passes_over_files(), cost.traffic.bytes / 1e6, cost.traffic.collectives,
+        cp::fit(members_[0].refreshed.value().model.summary));
   }
   refreshing_ = true;
   due_round_ = costs_.rounds.calls + setup_.lag_rounds;

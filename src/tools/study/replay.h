@@ -7,6 +7,7 @@
 #include "cp/search/refresh.h"
 #include "cp/search/verify.h"
 #include "cp/update/waiting.h"
+#include "sealed/test_files.h"
 #include "tensor/store/cell_store.h"
 #include "tools/study/row_accuracy.h"
 #include "tools/study/thread_team.h"
@@ -25,6 +26,8 @@ struct Setup {
   uint64_t seed = 1;
   size_t retained_bins = 0;   // The newest time bins are kept, or with 0 all of them.
   uint64_t preload = 0;       // So many entries come first, as a backlog. Their cost is left out.
+  int preload_refreshes = 1;  // Each comes once the backlog has doubled.
+  bool seals = false;         // Closed time bins go into files, whose reads are counted.
   bool measure_all = false;   // Compare every version's reported fit with the exact one.
   bool measure_rows = false;  // At each check, compare the rows with least-squares ones.
 };
@@ -45,6 +48,10 @@ struct Costs {
 // log, network or clock. The team is threads of this process. Not thread-safe.
 class Replay {
  public:
+  struct SealedBin {
+    std::shared_ptr<sealed::MemoryFile> file;
+    uint64_t page_bytes;
+  };
   struct Member {
     tensor::CellStore store;
     cp::Model model;
@@ -53,6 +60,7 @@ class Replay {
     tensor::Cells settling;             // and the changes before, unless it has seen them.
     std::optional<cp::Refreshed> refreshed;
     std::optional<cp::Flushed> flushed;
+    std::vector<SealedBin> files;
   };
 
   explicit Replay(const Setup& setup);
@@ -68,6 +76,10 @@ class Replay {
   void start_refresh();  // It begins with a check, and is a full one only if that calls for it.
   void check();
   void finish_refresh();
+
+  // Puts each time bin but the newest into a file of its own, in memory.
+  void seal();
+  double passes_over_files() const;  // How many times their cells have been read since, on average.
 
   // Moves cells and rows. A refresh may be under way.
   void place(const partition::Placement& placement);
@@ -98,6 +110,7 @@ class Replay {
   Costs costs_;
   std::set<Key> bins_;  // From the start of the window on.
   Key window_start_;
+  Key first_unsealed_;
   bool refreshing_ = false;
   uint64_t flush_round_ = 0;
   uint64_t due_round_ = 0;

@@ -65,14 +65,15 @@ void check_version(Replay& replay, cp::VerifyEffort effort, Outcome& outcome) {
 }
 
 // Returns the first batch that is left. There is always one.
-uint64_t preload(const Input& input, uint64_t entries, Replay& replay) {
+uint64_t preload(const Input& input, const Setup& setup, Replay& replay) {
   uint64_t batch = 0;
-  while (replay.costs().entries < entries && batch + 1 < input.batches) {
-    replay.load(input.batch(batch++));
+  for (int left = setup.preload_refreshes; left-- > 0;) {
+    while (replay.costs().entries < setup.preload >> left && batch + 1 < input.batches)
+      replay.load(input.batch(batch++));
+    if (batch == 0) return 0;
+    replay.start_refresh();
+    replay.finish_refresh();
   }
-  if (batch == 0) return 0;
-  replay.start_refresh();
-  replay.finish_refresh();
   replay.forget_costs();
   return batch;
 }
@@ -112,7 +113,7 @@ Input Input::from_csv(const std::string& path, tensor::Values values, size_t bat
 Outcome run_trial(const Input& input, const Setup& setup, size_t checks, cp::VerifyEffort effort) {
   if (input.batches == 0) throw Error(Code::kInvalid, "the input has no flows");
   Replay replay(setup);
-  const uint64_t first = preload(input, setup.preload, replay);
+  const uint64_t first = preload(input, setup, replay);
   const uint64_t batches = input.batches - first;
   std::set<uint64_t> checked;
   for (size_t i = 0; i < checks; ++i) {
