@@ -60,3 +60,8 @@ groups:
         expr: min by (job) (tidecp_certificate_expiry_timestamp_seconds) - time() < 90 * 86400
         labels: {severity: warning}
         annotations: {summary: The nodes' certificate ends within 90 days}
+
+      - alert: TidecpBrowserCertificateExpiring
+        expr: min by (job) (tidecp_browser_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: The certificate for browsers ends within 14 days}

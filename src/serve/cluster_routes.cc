@@ -1,6 +1,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "base/error.h"
+#include "env/os/tls.h"
 #include "serve/cell_filter.h"
 #include "serve/metrics.h"
 #include "serve/routes.h"
@@ -21,7 +22,7 @@ void add_history(json::object& document, const HistoryStatus& history, uint64_t 
       {"cells", history.cells}, {"bytes", history.bytes}, {"late_entries", history.late_entries}};
 }
 
-void get_cluster(const Services& services, std::optional<int64_t> certificate_expiry, Call& call) {
+void get_cluster(const Services& services, const os::Tls* tls, Call& call) {
   const ClusterStatus status = services.cluster.status();
   const Settings& settings = status.settings;
   json::object document{{"leader", nullptr},
@@ -45,9 +46,10 @@ void get_cluster(const Services& services, std::optional<int64_t> certificate_ex
     document["trial"] = {{"id", cluster_name(identity.lineage.back())},
                          {"originals_urls", json::value_from(identity.originals_urls)}};
   }
-  if (certificate_expiry) {
-    document["certificate"] = {{"expires", *certificate_expiry},
-                               {"warning", os::expiry_warning(*certificate_expiry, time(nullptr))}};
+  if (tls != nullptr) {
+    const auto [expiry, browser_expiry, warning] = tls->status();
+    document["certificate"] = {{"expires", expiry}, {"warning", warning}};
+    if (browser_expiry) document["certificate"].as_object()["browser_expires"] = *browser_expiry;
   }
   json::array nodes;
   for (const NodeStatus& node : status.nodes) {
@@ -147,11 +149,10 @@ void get_readiness(const Services& services, Call& call) {
 
 }  // namespace
 
-Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry) {
+Routes cluster_routes(const Services& services, const os::Tls* tls) {
   return {
-      open_in_trial(
-          narrowed({"GET", "/v1/cluster", no_arguments(), Audience::kAnyToken,
-                    std::bind_front(get_cluster, services, certificate_expiry), Work::kStatus})),
+      open_in_trial(narrowed({"GET", "/v1/cluster", no_arguments(), Audience::kAnyToken,
+                              std::bind_front(get_cluster, services, tls), Work::kStatus})),
       open_in_trial({"POST", "/v1/cluster/init", no_arguments(), Audience::kAdmin,
                      std::bind_front(found, services)}),
       open_in_trial({"POST", "/v1/cluster/resume", taking({{"only_copies"}}), Audience::kAdmin,

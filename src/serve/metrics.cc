@@ -1,12 +1,12 @@
 #include "serve/metrics.h"
 
-#include <prometheus/gauge.h>
 #include <prometheus/text_serializer.h>
 #include <spdlog/spdlog.h>
 
 #include <variant>
 
 #include "base/error.h"
+#include "env/os/tls.h"
 
 namespace tidecp::serve {
 namespace {
@@ -132,6 +132,14 @@ void add_sensors(Families& families, const Sensors::Times& times) {
   }
 }
 
+void add_certificates(Families& families, const os::Tls::Status& status) {
+  add(families, "certificate_expiry_timestamp_seconds", kGauge,
+      "When the certificate that this node presents ends, in epoch seconds", status.expiry);
+  if (!status.browser_expiry) return;
+  add(families, "browser_certificate_expiry_timestamp_seconds", kGauge,
+      "When the one that it presents to browsers ends", *status.browser_expiry);
+}
+
 json::array pairs_of(const std::map<uint32_t, uint64_t>& histogram) {
   json::array pairs;
   for (const auto& [percent, entries] : histogram) pairs.push_back(json::array{percent, entries});
@@ -160,15 +168,6 @@ Metrics::Metrics()
                            .Help("Time from a request's header to the end of its reply")
                            .Register(registry_)) {}
 
-void Metrics::note_certificate(int64_t expiry) {
-  prometheus::BuildGauge()
-      .Name("tidecp_certificate_expiry_timestamp_seconds")
-      .Help("When the certificate that this node presents ends, in epoch seconds")
-      .Register(registry_)
-      .Add({})
-      .Set(static_cast<double>(expiry));
-}
-
 void Metrics::expect_failures_of(const std::string& route) {
   requests_.Add({{"route", route}, {"status", "503"}});
 }
@@ -180,10 +179,12 @@ void Metrics::count_request(const std::string& route, int status, Duration took)
   request_seconds_.Add({{"route", route}}, buckets).Observe(to_seconds(took));
 }
 
-std::string Metrics::scrape(const Services& services, size_t connections) const {
+std::string Metrics::scrape(const Services& services, const os::Tls* tls,
+                            size_t connections) const {
   Families families = registry_.Collect();
   add(families, "http_connections", kGauge, "Open connections of clients", connections);
   add(families, "ready", kGauge, "1 if this node can take batches", services.cluster.is_ready());
+  if (tls != nullptr) add_certificates(families, tls->status());
   const NodeMetrics metrics = services.cluster.metrics();
   for (const Figure& figure : kFigures) {
     const auto read = [&](auto member) { return static_cast<double>(value_of(metrics.*member)); };

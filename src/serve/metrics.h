@@ -5,6 +5,7 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
+#include "env/os/credentials.h"
 #include "serve/json.h"
 #include "serve/sensors.h"
 #include "serve/services.h"
@@ -21,14 +22,13 @@ class Metrics {
 
   Metrics();
 
-  void note_certificate(int64_t expiry);
   // Starts its count of 503 at 0, since an alert on a rise misses the first value of a series.
   void expect_failures_of(const std::string& route);
   void count_request(const std::string& route, int status, Duration took);
   Sensors& sensors() { return sensors_; }
 
-  // Works without a leader, which is when it is needed most.
-  std::string scrape(const Services& services, size_t connections) const;
+  // Works without a leader, which is when it is needed most. `tls` may be null.
+  std::string scrape(const Services& services, const os::Tls* tls, size_t connections) const;
 
  private:
   static constexpr size_t kMostSensors = 10'000;

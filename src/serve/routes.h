@@ -57,8 +57,7 @@ Routes pattern_routes(const Services& services);
 Routes known_good_routes(const Services& services);
 Routes query_routes(const Services& services);
 Routes decompose_routes(const Services& services);
-// `certificate_expiry` is in epoch seconds, and unset without credentials.
-Routes cluster_routes(const Services& services, std::optional<int64_t> certificate_expiry);
+Routes cluster_routes(const Services& services, const os::Tls* tls);  // Null for none.
 Routes access_routes(const Services& services, bool has_credentials);
 Routes network_routes(const Services& services, std::shared_ptr<networks::MaxMind> maxmind);
 Routes sensor_routes(const Services& services);

@@ -1,9 +1,9 @@
 #include "serve/server.h"
 
 #include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "env/os/tls.h"
 #include "serve/addressee.h"
 #include "serve/audit.h"
 #include "serve/listener.h"
@@ -16,15 +16,12 @@ class Server::Impl {
  public:
   Impl(const Services& services, const Options& options)
       : services_(services),
-        tls_(options.credentials ? std::optional(options.credentials->server_context())
-                                 : std::nullopt),
-        listener_(options.host, options.port, tls_ ? tls_->native_handle() : nullptr,
-                  options.policy, options.prepare_batch_thread) {
+        tls_(options.tls),
+        listener_(options.host, options.port, tls_ ? tls_->for_clients() : nullptr, options.policy,
+                  options.prepare_batch_thread) {
     const bool loopback = listener_.endpoint().address().is_loopback();
-    access_.emplace(
-        services.access,
-        options.credentials ? std::optional(options.credentials->tokens()) : std::nullopt,
-        loopback ? std::optional(options.host) : std::nullopt);
+    access_.emplace(services.access, options.tokens,
+                    loopback ? std::optional(options.host) : std::nullopt);
     routes_ = console_routes();
     std::ranges::move(
         batch_routes(services, metrics_.sensors(), options.policy.entry_mebibytes << 20),
@@ -35,23 +32,16 @@ class Server::Impl {
       std::ranges::move(routes_of(services), std::back_inserter(routes_));
     }
     std::ranges::move(network_routes(services, options.maxmind), std::back_inserter(routes_));
-    std::optional<int64_t> expiry;
-    if (options.credentials) {
-      expiry = options.credentials->expiry();
-      metrics_.note_certificate(*expiry);
-      const std::string warning = os::expiry_warning(*expiry, time(nullptr));
-      if (!warning.empty()) spdlog::warn(warning);
-    }
-    std::ranges::move(cluster_routes(services, expiry), std::back_inserter(routes_));
-    std::ranges::move(access_routes(services, options.credentials.has_value()),
+    std::ranges::move(cluster_routes(services, tls_.get()), std::back_inserter(routes_));
+    std::ranges::move(access_routes(services, options.tokens.has_value()),
                       std::back_inserter(routes_));
-    routes_.push_back(open_in_trial({"GET", "/metrics", no_arguments(), Audience::kReader,
-                                     [this](Call& call) {
-                                       call.exchange().reply(
-                                           200, Metrics::kContentType,
-                                           metrics_.scrape(services_, listener_.connections()));
-                                     },
-                                     Work::kStatus}));
+    routes_.push_back(open_in_trial(
+        {"GET", "/metrics", no_arguments(), Audience::kReader,
+         [this](Call& call) {
+           call.exchange().reply(200, Metrics::kContentType,
+                                 metrics_.scrape(services_, tls_.get(), listener_.connections()));
+         },
+         Work::kStatus}));
     for (const Route& route : routes_) {
       if (route.pattern.starts_with("/v1/"))
         metrics_.expect_failures_of(std::string(route.pattern));
@@ -184,7 +174,7 @@ class Server::Impl {
   Routes routes_;
   Metrics metrics_;
   std::optional<Access> access_;
-  std::optional<boost::asio::ssl::context> tls_;
+  const std::shared_ptr<os::Tls> tls_;
   Listener listener_;  // Last, so that its threads end before what they use.
 };
 

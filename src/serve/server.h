@@ -12,10 +12,11 @@
 namespace tidecp::serve {
 
 struct Options {
-  std::string host = "127.0.0.1";              // An address or a name.
-  uint16_t port = 0;                           // Zero picks a free one.
-  std::optional<os::Credentials> credentials;  // With them it speaks HTTPS and needs tokens.
-  void (*prepare_batch_thread)() = nullptr;    // Called once on each thread for batches.
+  std::string host = "127.0.0.1";            // An address or a name.
+  uint16_t port = 0;                         // Zero picks a free one.
+  std::optional<os::Tokens> tokens;          // With them it needs a token.
+  std::shared_ptr<os::Tls> tls;              // With it, it speaks HTTPS.
+  void (*prepare_batch_thread)() = nullptr;  // Called once on each thread for batches.
   ConnectionPolicy policy;
   std::shared_ptr<networks::MaxMind> maxmind;  // Null for none.
 };
@@ -24,7 +25,7 @@ struct Options {
 // own.
 class Server {
  public:
-  // Binds the port. Throws kIo if it cannot, and kInvalid if the credentials are bad.
+  // Binds the port. Throws kIo if it cannot.
   Server(const Services& services, const Options& options);
 
   // Cuts every connection, and waits for the calls to the services that are under way.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "env/os/scratch_folder.h"
+#include "env/os/tls.h"
 #include "flows/batch.h"
 #include "serve/fake_services.h"
 #include "serve/json.h"
@@ -270,7 +271,8 @@ TEST(Tokens, SeparateReadingIngestAndAdministration) {
   os::create_credentials(dir, {});
   const os::Credentials credentials = os::Credentials::load(dir);
   FakeServices services;
-  Server server(services.all(), {.credentials = credentials});
+  Server server(services.all(),
+                {.tokens = credentials.tokens(), .tls = std::make_shared<os::Tls>(dir)});
   server.start();
   const auto statuses = [&](const std::string& token) {
     client::Connection http(fmt::format("https://127.0.0.1:{}", server.port()),

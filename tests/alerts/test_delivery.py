@@ -59,6 +59,53 @@ def test_an_interim_answer_is_not_taken_for_the_final_one(feed: Feed, plant: Pla
     assert seen == [1, 2, 2, 3]
 
 
+@pytest.mark.parametrize("is_date", [False, True])
+def test_a_receiver_gets_the_pause_that_it_asks_for(feed: Feed, plant: Plant, is_date: bool) -> None:
+    times: list[float] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            times.append(time.time())
+            self.send_response(200 if len(times) > 1 else 429)
+            self.send_header("Retry-After", self.date_time_string(int(times[0]) + 4) if is_date else "2")
+            self.end_headers()
+
+    scan(feed, 1)
+    plant.forward(feed.cluster, "--webhook", serve(plant, Handler))
+    await_bookmark(plant, 1)
+    assert times[1] >= times[0] + 2
+
+
+def test_all_but_loopback_is_reached_through_the_proxy(
+    feed: Feed, plant: Plant, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The proxy answers for the receivers itself, so their names are never looked up."""
+    seen: set[tuple[str, str, str | None]] = set()
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            seen.add((self.command, self.path, self.headers["Authorization"]))
+            self.send_response(200 if self.command == "POST" else 403)
+            self.end_headers()
+
+        def do_CONNECT(self) -> None:
+            self.do_POST()
+
+    scan(feed, 1)
+    near, proxy = plant.webhook(), serve(plant, Proxy)
+    receivers = ("--webhook", near.url, "http://hook.invalid/a", "https://hook.invalid/secret")
+    with monkeypatch.context() as patch:
+        for name in ("http_proxy", "https_proxy"):
+            patch.setenv(name, proxy)
+        forwarder = plant.forward(feed.cluster, *receivers, "--header-file", plant.file("headers", "Authorization: a"))
+    near.await_source("198.51.100.1")
+    eventually("both requests", lambda: len(seen) >= 2)
+    assert seen == {("POST", "http://hook.invalid/a", "a"), ("CONNECT", "hook.invalid:443", None)}
+    forwarder.await_output("https://hook.invalid: CONNECT tunnel failed, response 403")
+
+
 def test_a_200_counts_although_tls_then_breaks_off(feed: Feed, plant: Plant) -> None:
     seen: list[int] = []
 

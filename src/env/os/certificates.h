@@ -12,7 +12,8 @@ struct CertificatePolicy {
   static constexpr int kEarlyDays = 1;
   static constexpr int kNodeDays = 820;
   static constexpr int kAuthorityDays = 3650;
-  static constexpr int kWarningDays = 90;  // Before a node's certificate ends.
+  static constexpr int kWarningDays = 90;         // Before a node's certificate ends.
+  static constexpr int kBrowserWarningDays = 14;  // A company's may last only weeks.
 
   static_assert(kEarlyDays + kNodeDays < 825);
 };

@@ -83,9 +83,9 @@ void Connection::tune(Duration unacknowledged) {
   set(SOL_SOCKET, SO_REUSEADDR, 1);
 }
 
-awaitable<void> Connection::start_tls(asio::ssl::context& context,
+awaitable<void> Connection::start_tls(std::shared_ptr<asio::ssl::context> context,
                                       asio::ssl::stream_base::handshake_type role) {
-  co_await tls_.emplace(socket_, context).async_handshake(role, use_awaitable);
+  co_await tls_.emplace(socket_, *context).async_handshake(role, use_awaitable);
 }
 
 awaitable<void> Connection::write_frame(BytesView message) {

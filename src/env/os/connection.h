@@ -19,6 +19,7 @@
 #include "base/protocol.h"
 #include "base/wire.h"
 #include "env/env.h"
+#include "env/os/tls.h"
 
 namespace tidecp::os {
 
@@ -65,7 +66,7 @@ struct Identity {
   std::string cluster;
   NodeId self = 0;
   std::string address;
-  std::shared_ptr<asio::ssl::context> tls;
+  std::shared_ptr<const Tls> tls;
   std::function<Badge()> badge = [] { return Badge(); };  // Any thread may call these.
   std::function<Lineage()> lineage = [] { return Lineage(); };
   std::function<Home()> home = [] { return Home(); };
@@ -106,7 +107,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void tune(Duration unacknowledged);
   void limit_unacknowledged(Duration limit);
 
-  awaitable<void> start_tls(asio::ssl::context& context,
+  awaitable<void> start_tls(std::shared_ptr<asio::ssl::context> context,
                             asio::ssl::stream_base::handshake_type role);
 
   awaitable<void> write_frame(BytesView message);

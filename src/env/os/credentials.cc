@@ -13,7 +13,6 @@ namespace tidecp::os {
 namespace {
 
 namespace fs = std::filesystem;
-namespace ssl = boost::asio::ssl;
 
 std::string read_token(const fs::path& path) {
   std::ifstream file(path);
@@ -23,12 +22,6 @@ std::string read_token(const fs::path& path) {
   std::string token;
   file >> token;
   return token;
-}
-
-std::string read_file(const fs::path& path) {
-  std::ifstream file(path);
-  if (!file) throw Error(Code::kInvalid, "cannot read {}", path.native());
-  return {std::istreambuf_iterator<char>(file), {}};
 }
 
 mode_t mode_of(const fs::path& path) { return path.extension() == ".pem" ? 0644 : 0600; }
@@ -48,17 +41,6 @@ std::string new_token() {
   return fmt::format("{:02x}\n", fmt::join(secret, ""));
 }
 
-void require(int succeeded, const fs::path& path) {
-  if (succeeded != 1)
-    throw Error(Code::kInvalid, "cannot use {}: {}", path.native(), openssl_error());
-}
-
-// A clock that is behind must not part a node from its peers, so no certificate is too new.
-bool forgive_newness(bool verified, ssl::verify_context& context) {
-  return verified ||
-         X509_STORE_CTX_get_error(context.native_handle()) == X509_V_ERR_CERT_NOT_YET_VALID;
-}
-
 }  // namespace
 
 Credentials Credentials::load(const fs::path& dir) {
@@ -75,34 +57,23 @@ Credentials Credentials::load(const fs::path& dir) {
 
 int64_t Credentials::expiry() const { return expiry_of(read_file(dir_ / "node.pem")); }
 
-ssl::context Credentials::server_context() const {
-  ssl::context context(ssl::context::tls);
-  SSL_CTX* native = context.native_handle();
-  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);
-  const fs::path certificate = dir_ / "node.pem";
-  const fs::path key = dir_ / "node.key";
-  require(SSL_CTX_use_certificate_chain_file(native, certificate.c_str()), certificate);
-  require(SSL_CTX_use_PrivateKey_file(native, key.c_str(), SSL_FILETYPE_PEM), key);
-  require(SSL_CTX_check_private_key(native), key);
-  return context;
+bool is_present(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(fs::symlink_status(path, ignored));
 }
 
-ssl::context Credentials::peer_context() const {
-  ssl::context context = server_context();
-  SSL_CTX* native = context.native_handle();
-  const fs::path authority = dir_ / "ca.pem";
-  require(SSL_CTX_load_verify_file(native, authority.c_str()), authority);
-  context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
-  context.set_verify_callback(forgive_newness);
-  SSL_CTX_set_min_proto_version(native, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
-  SSL_CTX_set_num_tickets(native, 0);  // Peers never resume a session.
+std::string read_file(const fs::path& path) {
+  std::ifstream file(path);
+  std::error_code ignored;
+  if (!file || fs::is_directory(path, ignored))
+    throw Error(Code::kInvalid, "cannot read {}", path.native());
+  return {std::istreambuf_iterator<char>(file), {}};
+}
 
-  // A leader may have to greet a thousand peers at once. A system may prefer P-384, which triples
-  // the cost of that, and a peer has no use for a copy of ca.pem.
-  SSL_CTX_set1_groups_list(native, "X25519:P-256:P-384");
-  SSL_CTX_set_mode(native, SSL_MODE_NO_AUTO_CHAIN);
-  return context;
+void insist_on_authorities(const fs::path& ca_file) try {
+  expiry_of(read_file(ca_file));
+} catch (const Error&) {
+  throw Error(Code::kInvalid, "cannot read a certificate from {}", ca_file.native());
 }
 
 void create_credentials(const fs::path& dir, const std::vector<std::string>& hosts) {
@@ -112,9 +83,8 @@ void create_credentials(const fs::path& dir, const std::vector<std::string>& hos
       {"ingest.token", new_token()}, {"admin.token", new_token()}, {"ca.key", made.authority_key},
       {"ca.pem", made.authorities}};
   make_folder(dir);
-  std::error_code ignored;
   for (const auto& [name, text] : files) {
-    if (fs::exists(fs::symlink_status(dir / name, ignored))) {
+    if (is_present(dir / name)) {
       throw Error(Code::kConflict, "{} exists, and keys are never overwritten",
                   (dir / name).native());
     }

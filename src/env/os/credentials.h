@@ -4,12 +4,13 @@
 // folder. A node needs them all. Only a renewal needs ca.key, which lies beside them. A client
 // needs only ca.pem and its own token.
 
-#include <boost/asio/ssl/context.hpp>
 #include <filesystem>
 #include <string>
 #include <vector>
 
 namespace tidecp::os {
+
+class Tls;
 
 // A token whose file is missing is empty, and must match nothing.
 struct Tokens {
@@ -18,7 +19,7 @@ struct Tokens {
   std::string admin;
 };
 
-// Immutable. Each context is new, and making one throws kInvalid if a file that it needs is bad.
+// Immutable. tls.h has the certificates as a node uses them.
 class Credentials {
  public:
   // Throws kInvalid if `dir` has no ca.pem.
@@ -29,16 +30,17 @@ class Credentials {
   // When node.pem ends, in epoch seconds.
   int64_t expiry() const;
 
-  // For HTTPS: presents node.pem, and asks for no certificate.
-  boost::asio::ssl::context server_context() const;
-
-  // For both ends of a link between nodes: presents node.pem, and demands one signed by ca.pem.
-  boost::asio::ssl::context peer_context() const;
-
  private:
   std::filesystem::path dir_;
   Tokens tokens_;
 };
+
+// Whether the folder has an entry of that name, even one that cannot be read.
+bool is_present(const std::filesystem::path& path);
+
+// These throw kInvalid, and name the file.
+std::string read_file(const std::filesystem::path& path);
+void insist_on_authorities(const std::filesystem::path& ca_file);
 
 // Makes all the files, with a certificate for `hosts` (names or addresses) and for loopback. Throws
 // kConflict, and writes nothing, if any of the files exists.

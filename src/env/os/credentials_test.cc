@@ -6,6 +6,7 @@
 
 #include "env/os/certificates.h"
 #include "env/os/scratch_folder.h"
+#include "env/os/tls.h"
 
 namespace tidecp::os {
 namespace {
@@ -15,8 +16,8 @@ namespace fs = std::filesystem;
 TEST(Credentials, TheCertificateNamesItsHostsAndLoopback) {
   const ScratchFolder scratch;
   create_credentials(scratch / "keys", {"node1.example", "192.0.2.7"});
-  auto context = Credentials::load(scratch / "keys").server_context();
-  X509* certificate = SSL_CTX_get0_certificate(context.native_handle());
+  const auto context = Tls(scratch / "keys").for_peers();
+  X509* certificate = SSL_CTX_get0_certificate(context->native_handle());
   for (const std::string name : {"node1.example", "localhost", "other.example"}) {
     EXPECT_EQ(X509_check_host(certificate, name.c_str(), 0, 0, nullptr), name != "other.example");
   }
@@ -50,14 +51,14 @@ TEST(Credentials, AFolderWithOnlyTheAuthorityLoadsButServesNoPeer) {
   fs::copy_file(scratch / "keys/ca.pem", scratch / "ca.pem");
   const Credentials credentials = Credentials::load(scratch / "");
   EXPECT_EQ(credentials.tokens().admin, "");
-  EXPECT_THROW(credentials.peer_context(), Error);
+  EXPECT_THROW(Tls(scratch / ""), Error);
 }
 
 TEST(Certificates, SpanNoMoreThanApplesClientsAccept) {
   const ScratchFolder scratch;
   create_credentials(scratch / "keys", {});
-  auto context = Credentials::load(scratch / "keys").server_context();
-  const X509* certificate = SSL_CTX_get0_certificate(context.native_handle());
+  const auto context = Tls(scratch / "keys").for_peers();
+  const X509* certificate = SSL_CTX_get0_certificate(context->native_handle());
   int days = 0;
   int seconds = 0;
   ASN1_TIME_diff(&days, &seconds, X509_get0_notBefore(certificate),

@@ -229,7 +229,8 @@ awaitable<void> Link::greet(Connection& connection) {
   const Preamble preamble{.uses_tls = identity_.tls != nullptr, .lane = uint8_t(lane_)};
   co_await asio::async_write(connection.socket(), asio::buffer(&preamble, sizeof preamble),
                              use_awaitable);
-  if (identity_.tls) co_await connection.start_tls(*identity_.tls, asio::ssl::stream_base::client);
+  if (identity_.tls)
+    co_await connection.start_tls(identity_.tls->for_peers(), asio::ssl::stream_base::client);
   co_await connection.write_frame(wire::encode(Hello{identity_.cluster,
                                                      identity_.self,
                                                      peer_,

@@ -147,7 +147,8 @@ awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lan
 awaitable<Hello> Listener::greet(Connection& connection) {
   connection.tune(kCallerSilence);
   connection.close_after(2 * kHandshakeTimeout);
-  if (identity_.tls) co_await connection.start_tls(*identity_.tls, asio::ssl::stream_base::server);
+  if (identity_.tls)
+    co_await connection.start_tls(identity_.tls->for_peers(), asio::ssl::stream_base::server);
   const auto hello = wire::decode_message<Hello>(co_await connection.read_greeting());
   if (hello.from == kUnknownNode) co_return hello;
   std::string cause = refusal(hello, identity_);

@@ -8,7 +8,6 @@
 
 #include "base/bytes.h"
 #include "base/key.h"
-#include "env/os/credentials.h"
 #include "env/os/die.h"
 #include "env/os/folder.h"
 #include "env/os/node_lock.h"
@@ -38,12 +37,7 @@ uint64_t identify_clock() {
 }  // namespace
 
 Identity identity_of(const Options& options) {
-  Identity identity{options.cluster, options.self, options.advertise};
-  if (options.credentials) {
-    identity.tls = std::make_shared<asio::ssl::context>(
-        Credentials::load(*options.credentials).peer_context());
-  }
-  return identity;
+  return {options.cluster, options.self, options.advertise, options.tls};
 }
 
 struct RealEnv::Parts {

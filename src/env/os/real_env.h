@@ -6,15 +6,17 @@
 
 namespace tidecp::os {
 
+class Tls;
+
 struct Options {
   NodeId self = 0;
   std::string listen = "127.0.0.1:0";  // "host:port" for peers. Port 0 takes any free one.
   std::string advertise;               // What peers should dial. Empty means the bound address.
   std::filesystem::path dir;           // Made if missing, and locked against a second node.
   std::string cluster;                 // Peers that give another name are turned away.
-  std::optional<std::filesystem::path> credentials;  // Turns on mutual TLS between peers.
-  uint64_t disk_quota_bytes = 0;                     // A bound on the folder. 0 means none.
-  std::filesystem::path witness_dir;                 // Empty means a folder under /dev/shm.
+  std::shared_ptr<const Tls> tls;      // Turns on mutual TLS between peers.
+  uint64_t disk_quota_bytes = 0;       // A bound on the folder. 0 means none.
+  std::filesystem::path witness_dir;   // Empty means a folder under /dev/shm.
 };
 
 struct Identity;

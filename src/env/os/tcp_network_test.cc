@@ -52,8 +52,8 @@ class TcpNetworkTest : public testing::Test {
   Options options(NodeId self, const std::string& keys = "") {
     Options options{.self = self, .dir = scratch_ / std::to_string(folders_++), .cluster = "test"};
     if (keys.empty()) return options;
-    options.credentials = scratch_ / keys;
-    if (!exists(*options.credentials)) create_credentials(*options.credentials, {});
+    if (!exists(scratch_ / keys)) create_credentials(scratch_ / keys, {});
+    options.tls = std::make_shared<Tls>(scratch_ / keys);
     return options;
   }
 

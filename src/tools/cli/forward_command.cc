@@ -48,16 +48,16 @@ forward::Selection selection_of(const ForwardFlags& flags) {
 
 // Receivers never get the cluster's token.
 std::vector<forward::Target> targets_of(const ForwardFlags& flags) {
-  client::Credentials credentials{.ca_file = flags.receiver_ca_file};
-  if (!flags.header_file.empty()) credentials.headers = client::read_pairs(flags.header_file, ':');
+  forward::HttpOptions http{.ca_file = flags.receiver_ca_file};
+  if (!flags.header_file.empty()) http.headers = client::read_pairs(flags.header_file, ':');
   std::vector<forward::Target> targets;
   targets.reserve(flags.webhooks.size() + flags.alertmanagers.size() + flags.syslogs.size() +
                   flags.relps.size());
   for (const std::string& url : flags.webhooks) {
-    targets.push_back({"webhook", url, forward::to_webhook(url, credentials)});
+    targets.push_back({"webhook", url, forward::to_webhook(url, http)});
   }
   for (const std::string& url : flags.alertmanagers) {
-    targets.push_back({"alertmanager", url, forward::to_alertmanager(url, credentials)});
+    targets.push_back({"alertmanager", url, forward::to_alertmanager(url, http)});
   }
   for (const std::string& address : flags.syslogs) {
     targets.push_back({"syslog", address, forward::to_syslog(address), /*is_numbered=*/true});

@@ -9,12 +9,14 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "base/parallel.h"
 #include "base/spill.h"
 #include "base/timeline.h"
 #include "env/os/durable.h"
 #include "env/os/real_env.h"
+#include "env/os/tls.h"
 #include "node/node.h"
 #include "serve/server.h"
 #include "tools/cli/client_options.h"
@@ -199,6 +201,26 @@ void await_sigterm() {
   }
 }
 
+sigset_t hang_up() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  return signals;
+}
+
+void warn_of_certificates(const os::Tls& tls) {
+  if (const std::string warning = tls.status().warning; !warning.empty()) spdlog::warn(warning);
+}
+
+// All threads block the signal, so it interrupts none.
+void reload_at_each_sighup(const std::shared_ptr<os::Tls>& tls) {
+  const sigset_t signals = hang_up();
+  for (int signal = 0; sigwait(&signals, &signal) == 0;) {
+    if (tls->reload()) spdlog::info("has reloaded its certificates");
+    warn_of_certificates(*tls);
+  }
+}
+
 std::string advertised_name(const Flags& flags, const boost::asio::ip::address& bound) {
   if (!flags.advertise.empty()) return flags.advertise;
   return bound.is_unspecified() ? boost::asio::ip::host_name() : flags.host;
@@ -217,8 +239,13 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
   spdlog::set_level(spdlog::level::from_str(flags.node.log_level()));
   set_thread_count(flags.node.threads());
   std::optional<os::Credentials> credentials;
-  if (!flags.node.credentials().empty())
+  std::shared_ptr<os::Tls> tls;
+  if (!flags.node.credentials().empty()) {
     credentials = os::Credentials::load(flags.node.credentials());
+    tls = std::make_shared<os::Tls>(flags.node.credentials());
+    warn_of_certificates(*tls);
+    std::thread(reload_at_each_sighup, tls).detach();
+  }
   const auto maxmind = std::make_shared<networks::MaxMind>(flags.node.mmdb_files());
   const auto bound = resolve(flags.host);
   if (!credentials && !std::ranges::all_of(bound, &boost::asio::ip::address::is_loopback)) {
@@ -246,14 +273,13 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
     options.control.company = std::make_shared<MarkFile>(flags.dir.native() + ".company");
   }
 
-  os::Options machine{
-      .listen = endpoint(flags.host, peer_port),
-      .advertise = address,
-      .dir = flags.dir,
-      .cluster = flags.cluster,
-      .credentials = credentials ? std::optional(flags.node.credentials()) : std::nullopt,
-      .disk_quota_bytes = flags.node.disk_limit_bytes(),
-      .witness_dir = flags.node.witness_dir()};
+  os::Options machine{.listen = endpoint(flags.host, peer_port),
+                      .advertise = address,
+                      .dir = flags.dir,
+                      .cluster = flags.cluster,
+                      .tls = tls,
+                      .disk_quota_bytes = flags.node.disk_limit_bytes(),
+                      .witness_dir = flags.node.witness_dir()};
   const Join join = describe_join(flags, machine, credentials);
   if (!flags.join.empty()) check_port_is_free(bound.front(), flags.port);
   const Seat seat = identify(flags, join);
@@ -268,8 +294,10 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
     auto policy = serve::ConnectionPolicy::within(options.memory_limit_bytes);
     policy.spool_in(flags.dir, flags.node.disk_limit_bytes());
     node->access().set_room_aside();
-    serve::Server server(node->services(), {flags.host, flags.port, credentials,
-                                            forgo_allocator_cache, policy, maxmind});
+    serve::Server server(
+        node->services(),
+        {flags.host, flags.port, credentials ? std::optional(credentials->tokens()) : std::nullopt,
+         tls, forgo_allocator_cache, policy, maxmind});
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);
@@ -325,6 +353,8 @@ void add_node_command(CLI::App& app) {
   flags->node.add_to(*command);
   command->callback([flags] {
     for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, on_signal);
+    const sigset_t signals = hang_up();
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     run(*flags);
   });
 }

@@ -1,6 +1,5 @@
 #include "tools/cli/node_flags.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 
 #include "base/parallel.h"
@@ -24,11 +23,6 @@ const std::map<std::string, partition::Strategy>& strategy_names() {
   static const std::map<std::string, partition::Strategy> names{
       {"naive", kNaive}, {"greedy-target", kGreedyTarget}, {"max-min-fit", kMaxMinFit}};
   return names;
-}
-
-int machine_cores() {
-  cpu_set_t allowed;
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
 }
 
 uint64_t machine_memory_mb() { return os::memory_limit_bytes() >> 20; }
@@ -128,12 +122,12 @@ std::vector<std::string> NodeFlags::arguments(int nodes) const {
         add(option->get_name(), value);
     }
   }
-  if (threads_ == 0) add("--threads", std::to_string(std::max(1, machine_cores() / nodes)));
+  if (threads_ == 0) add("--threads", std::to_string(std::max(1, os::usable_cores() / nodes)));
   if (memory_limit_mb_ == 0) add("--memory-limit-mb", std::to_string(machine_memory_mb() / nodes));
   return arguments;
 }
 
-int NodeFlags::threads() const { return threads_ > 0 ? threads_ : machine_cores(); }
+int NodeFlags::threads() const { return threads_ > 0 ? threads_ : os::usable_cores(); }
 
 node::Options NodeFlags::options() const {
   const auto schema =

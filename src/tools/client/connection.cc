@@ -95,7 +95,7 @@ class Connection::Impl {
   }
 
   Response call(std::string_view method, std::string_view target, std::string_view content_type,
-                BytesView body, const Sink* sink, bool needs_body = true) {
+                BytesView body, const Sink* sink) {
     Request request(http::string_to_verb(method), target, 11);
     request.set(http::field::host, authority_);
     if (!credentials_.token.empty() && tls_context_ != nullptr) {
@@ -108,7 +108,6 @@ class Connection::Impl {
     } else if (credentials_.wants_lineage) {
       request.set(kWantLineageHeader, "1");
     }
-    for (const auto& [name, value] : credentials_.headers) request.set(name, value);
     if (!content_type.empty()) request.set(http::field::content_type, content_type);
     request.body() = {body.data(), body.size()};
     request.prepare_payload();
@@ -123,7 +122,6 @@ class Connection::Impl {
         return response;
       } catch (const beast::system_error& error) {
         timed_out_ = error.code() == beast::error::timeout;
-        if (!needs_body && response.status != 0) return response;
         if (reused && response.status == 0 && !timed_out_) continue;
         throw Error(Code::kUnavailable, "{}: {}", url, error.code().message());
       }
@@ -287,11 +285,6 @@ Response Connection::put(std::string_view target, std::string_view content_type,
 Response Connection::request(std::string_view method, std::string_view target,
                              std::string_view content_type, BytesView body) {
   return impl_->call(method, target, content_type, body, nullptr);
-}
-
-Response Connection::notify(std::string_view target, std::string_view content_type,
-                            BytesView body) {
-  return impl_->call("POST", target, content_type, body, nullptr, /*needs_body=*/false);
 }
 
 Response Connection::download(std::string_view target, Sink sink) {

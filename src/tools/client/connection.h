@@ -20,7 +20,6 @@ struct Credentials {
   Machines machines;    // Where it last ran. Without them, a single id in `cluster` opens a trial.
   std::string generation;      // Of those. A node that has not reached it answers 503.
   bool wants_lineage = false;  // Whether replies name their cluster even if `cluster` is empty.
-  std::map<std::string, std::string> headers;  // For a server that is no node.
 };
 
 struct Response {
@@ -75,9 +74,6 @@ class Connection {
   Response put(std::string_view target, std::string_view content_type, BytesView body);
   Response request(std::string_view method, std::string_view target,
                    std::string_view content_type = {}, BytesView body = {});
-
-  // A POST whose outcome is its status, even if the body of the answer then breaks off.
-  Response notify(std::string_view target, std::string_view content_type, BytesView body);
 
   // A GET that hands a 2xx body to `sink` piece by piece, in place of keeping it.
   Response download(std::string_view target, absl::FunctionRef<void(BytesView)> sink);

@@ -1,1 +1,1 @@
-tidecp_folder(forward USES os client)
+tidecp_folder(forward USES os client web)

@@ -206,12 +206,11 @@ class Alertmanager final : public Receiver {
 
 }  // namespace
 
-std::unique_ptr<Receiver> to_alertmanager(std::string_view url,
-                                          const client::Credentials& credentials) {
+std::unique_ptr<Receiver> to_alertmanager(std::string_view url, const HttpOptions& options) {
   constexpr std::string_view kPath = "/api/v2/alerts";
   if (url.ends_with('/')) url.remove_suffix(1);
   if (url.ends_with(kPath)) url.remove_suffix(kPath.size());
-  return std::make_unique<Alertmanager>(Endpoint(fmt::format("{}{}", url, kPath), credentials));
+  return std::make_unique<Alertmanager>(Endpoint(fmt::format("{}{}", url, kPath), options));
 }
 
 }  // namespace tidecp::forward

@@ -6,8 +6,10 @@
 #include <boost/json/serialize.hpp>
 #include <boost/url.hpp>
 #include <optional>
+#include <thread>
 
 #include "base/error.h"
+#include "tools/client/connection.h"
 #include "tools/forward/policy.h"
 
 namespace tidecp::forward {
@@ -54,22 +56,30 @@ std::string console_url(const std::string& url) {
   return url.substr(0, url.size() - url.ends_with('/'));
 }
 
-Endpoint::Endpoint(const std::string& url, const client::Credentials& credentials)
-    : connection_(std::string(parts_of(url).encoded_origin()), credentials, kPolicy.timeout),
-      target_(parts_of(url).encoded_target()) {
-  if (!target_.starts_with('/')) target_.insert(0, "/");
-  for (const auto& [name, value] : credentials.headers) check_header(name, value);
+Endpoint::Endpoint(const std::string& url, const HttpOptions& options)
+    : url_(url),
+      headers_{{"Content-Type", "application/json"}},
+      client_(parts_of(url).scheme() == "https" ? options.ca_file : "", kPolicy.timeout) {
+  for (const auto& [name, value] : options.headers) {
+    check_header(name, value);
+    const std::string lower = absl::AsciiStrToLower(name);
+    if (lower != "content-type" && lower != "content-length") headers_[name] = value;
+  }
 }
 
 void Endpoint::post(const boost::json::value& document) {
-  const client::Response response =
-      connection_.notify(target_, "application/json", boost::json::serialize(document));
+  std::this_thread::sleep_until(not_before_);
+  const web::Answer answer = client_.post(url_, headers_, boost::json::serialize(document));
+  if (answer.is_success()) return;
+  const Duration wait = std::min(answer.retry_after, kPolicy.longest_retry_after);
+  not_before_ = std::chrono::steady_clock::now() + wait;
   try {
-    response.require_success();
+    client::Response{.status = answer.status, .body = answer.body}.require_success();
   } catch (const Error& error) {
     if (error.code() == Code::kTooLarge) throw;
-    const bool is_rejected = response.status == 400 || response.status == 422;
-    throw Error(is_rejected ? Code::kInvalid : Code::kUnavailable, "{}", error.what());
+    const bool is_rejected = answer.status == 400 || answer.status == 422;
+    throw Error(is_rejected ? Code::kInvalid : Code::kUnavailable, "{}{}", error.what(),
+                wait > 0s ? ", and it asks for a pause" : "");
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "tools/client/connection.h"
+#include "tools/forward/receiver.h"
+#include "web/client.h"
 
 namespace tidecp::forward {
 
@@ -11,14 +12,17 @@ std::string console_url(const std::string& url);
 class Endpoint {
  public:
   // Throws kInvalid for a malformed URL or header.
-  Endpoint(const std::string& url, const client::Credentials& credentials);
+  Endpoint(const std::string& url, const HttpOptions& options);
 
   // Throws unless the answer is 2xx. The code is kInvalid or kTooLarge if it blames the document.
+  // It first waits for as long as the last answer has asked.
   void post(const boost::json::value& document);
 
  private:
-  client::Connection connection_;
-  std::string target_;
+  std::string url_;
+  web::Headers headers_;
+  web::Client client_;
+  Time not_before_;
 };
 
 }  // namespace tidecp::forward

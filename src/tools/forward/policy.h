@@ -6,9 +6,10 @@ namespace tidecp::forward {
 
 struct Policy {
   Duration poll_interval = 1s;
-  Duration timeout = 15s;           // Of a receiver that is silent.
-  Duration longest_pause = 5s;      // Between two attempts.
-  Duration warning_interval = 60s;  // A lasting failure is logged again after this long.
+  Duration timeout = 15s;                // Of a receiver that is silent.
+  Duration longest_pause = 5s;           // Between two attempts.
+  Duration longest_retry_after = 10min;  // That a receiver may ask for.
+  Duration warning_interval = 60s;       // A lasting failure is logged again after this long.
 
   // A bookmark lists the open findings, so a long one is not written after every event.
   Duration save_interval_for_finding = 2us;

@@ -3,11 +3,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <boost/json/value.hpp>
+#include <map>
 #include <optional>
 #include <span>
 
 #include "base/error.h"
-#include "tools/client/connection.h"
+#include "base/types.h"
 
 namespace tidecp::forward {
 
@@ -44,11 +45,14 @@ class Receiver {
   virtual void rest(absl::FunctionRef<std::optional<Listing>()> /*list*/) {}
 };
 
+struct HttpOptions {
+  std::string ca_file;  // Empty for the system's authorities.
+  std::map<std::string, std::string> headers;
+};
+
 // These throw kInvalid for a malformed address, and contact nobody.
-std::unique_ptr<Receiver> to_webhook(const std::string& url,
-                                     const client::Credentials& credentials);
-std::unique_ptr<Receiver> to_alertmanager(std::string_view url,
-                                          const client::Credentials& credentials);
+std::unique_ptr<Receiver> to_webhook(const std::string& url, const HttpOptions& options);
+std::unique_ptr<Receiver> to_alertmanager(std::string_view url, const HttpOptions& options);
 std::unique_ptr<Receiver> to_syslog(const std::string& address);
 std::unique_ptr<Receiver> to_relp(const std::string& address);
 

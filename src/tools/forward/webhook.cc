@@ -27,9 +27,8 @@ class Webhook final : public Receiver {
 
 }  // namespace
 
-std::unique_ptr<Receiver> to_webhook(const std::string& url,
-                                     const client::Credentials& credentials) {
-  return std::make_unique<Webhook>(Endpoint(url, credentials));
+std::unique_ptr<Receiver> to_webhook(const std::string& url, const HttpOptions& options) {
+  return std::make_unique<Webhook>(Endpoint(url, options));
 }
 
 }  // namespace tidecp::forward

@@ -1,11 +1,10 @@
 #include "tools/parsers/parsed_lines.h"
 
-#include <sched.h>
-
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "env/os/limits.h"
 #include "tools/parsers/detect.h"
 
 namespace tidecp::parsers {
@@ -22,8 +21,7 @@ std::atomic<size_t> jobs_of_all = 0;
 // The thread that takes the rows needs a core too. Null if there is no other.
 boost::asio::thread_pool* pool() {
   static auto* const kPool = [] {
-    cpu_set_t allowed;
-    const int cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+    const int cores = os::usable_cores();
     return cores > 1 ? new boost::asio::thread_pool(std::min(cores - 1, kMaxThreads)) : nullptr;
   }();
   return kPool;
