@@ -202,6 +202,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [The table of networks](networks.md)
 - [A token for each person, and a log of what they did](named-tokens.md)
 - [Tokens that are bound to sites](bound-tokens.md)
+- [Sign-in through an identity provider](sign-in.md)
+- [Certificates, SIGHUP and other people's servers](reloading.md)
 - [The console with its certificate checked, and in Firefox](console-in-browsers.md)
 - [Staleness in the console](console-staleness.md)
 - [Arguments that were ignored](arguments.md)

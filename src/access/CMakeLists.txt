@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-tidecp_folder(access USES base absl::strings Boost::json OpenSSL::Crypto TEST_USES sim)
+tidecp_folder(access USES base flows absl::strings Boost::json OpenSSL::Crypto TEST_USES sim)

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/named.h"
+#include "flows/network.h"
 
 namespace tidecp::access {
 namespace {
@@ -17,26 +18,40 @@ namespace {
 constexpr std::array<std::string_view, 4> kRoles = {"read", "ingest", "analyst", "admin"};
 constexpr std::array<std::string_view, 3> kStandings = {"active", "suspended", "revoked"};
 
-// It is added to the role of a token whose limits follow.
+// These are added to the role of a token whose limits, or sessions, follow.
 constexpr uint8_t kLimited = 0x40;
+constexpr uint8_t kHasSessions = 0x20;
+
+constexpr std::string_view kPersonPrefix = "sso:";
+
+bool is_plain(std::string_view name, size_t most_bytes) {
+  const auto is_allowed = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("._@+-").find(c) != std::string_view::npos;
+  };
+  return !name.empty() && name.size() <= most_bytes && absl::ascii_isalnum(name[0]) &&
+         std::ranges::all_of(name, is_allowed);
+}
 
 }  // namespace
 
 void Token::write(wire::Writer& writer) const {
-  writer.varint(static_cast<uint8_t>(role) | (is_limited() ? kLimited : 0));
+  writer.varint(static_cast<uint8_t>(role) | (is_limited() ? kLimited : 0) |
+                (sessions.empty() ? 0 : kHasSessions));
   writer.put(hash);
   writer.put(created);
   writer.put(standing);
   if (is_limited()) writer.put(std::pair(sites, until));
+  if (!sessions.empty()) writer.put(sessions);
 }
 
 Token Token::read(wire::Reader& reader) {
   const auto role = reader.get<uint8_t>();
-  Token token{static_cast<Role>(role & ~kLimited), reader.get<Bytes>(), reader.get<int64_t>(),
-              reader.get<Standing>()};
+  Token token{static_cast<Role>(role & ~(kLimited | kHasSessions)), reader.get<Bytes>(),
+              reader.get<int64_t>(), reader.get<Standing>()};
   if ((role & kLimited) == 0) return token;
   token.sites = reader.get<std::vector<std::string>>();
   token.until = reader.get<std::optional<int64_t>>();
+  if ((role & kHasSessions) != 0) token.sessions = reader.get<std::map<Bytes, int64_t>>();
   return token;
 }
 
@@ -48,16 +63,28 @@ Role role_named(std::string_view name) { return named<Role>("role", kRoles, name
 
 // The audit log calls the holder of a token file by that file's name.
 void check_name(std::string_view name) {
-  const auto is_allowed = [](char c) {
-    return absl::ascii_isalnum(c) || std::string_view("._@+-").find(c) != std::string_view::npos;
-  };
-  if (name.empty() || name.size() > kMaxNameBytes || !absl::ascii_isalnum(name[0]) ||
-      !std::ranges::all_of(name, is_allowed) || name.ends_with(".token")) {
+  if (!is_plain(name, kMaxNameBytes) || name.ends_with(".token")) {
     throw Error(Code::kInvalid,
                 "a token's name is an ASCII letter or digit, and up to {} more of those or of "
                 "._@+-, and does not end in .token; '{:.70}' is not",
                 kMaxNameBytes - 1, name);
   }
+}
+
+std::vector<std::string> checked_sites(std::vector<std::string> names) {
+  std::ranges::for_each(names, flows::check_site_name);
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  if (names.size() > kMaxSites)
+    throw Error(Code::kInvalid, "at most {} sites may be named", kMaxSites);
+  return names;
+}
+
+bool is_person(std::string_view name) { return name.starts_with(kPersonPrefix); }
+
+std::optional<std::string> person_named(std::string_view name) {
+  if (!is_plain(name, kMaxNameBytes - kPersonPrefix.size())) return std::nullopt;
+  return fmt::format("{}{}", kPersonPrefix, name);
 }
 
 std::string new_secret(std::string_view name) {

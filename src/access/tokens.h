@@ -1,6 +1,6 @@
 #pragma once
 
-// Named tokens. The cluster keeps only a hash of each secret.
+// Named tokens, and the people who have signed in. The cluster keeps only a hash of each secret.
 
 #include <map>
 #include <optional>
@@ -13,7 +13,8 @@ namespace tidecp::access {
 
 inline constexpr size_t kMaxTokens = 10'000;
 inline constexpr size_t kMaxNameBytes = 64;
-inline constexpr size_t kMaxSites = 100;  // Of one token.
+inline constexpr size_t kMaxSites = 100;    // Of one token.
+inline constexpr size_t kMaxSessions = 16;  // Of one person.
 
 enum class Role : uint8_t { kRead, kIngest, kAnalyst, kAdmin };
 
@@ -31,6 +32,11 @@ struct Token {
   std::vector<std::string> sites;  // Ascending. If there are any, it is *bound* to them.
   std::optional<int64_t> until;    // It expires then, in epoch seconds.
 
+  // A person has no secret but those of their sessions, whose ends this has by their hashes. Their
+  // `hash` is of their account, `until` is the last of those ends, and the rest is of their latest
+  // sign-in.
+  std::map<Bytes, int64_t> sessions;
+
   bool is_limited() const { return !sites.empty() || until; }
   bool has_expired(int64_t now) const { return until && *until <= now; }
 
@@ -46,6 +52,12 @@ std::string_view name_of(Standing standing);
 // These throw kInvalid.
 Role role_named(std::string_view name);
 void check_name(std::string_view name);
+std::vector<std::string> checked_sites(
+    std::vector<std::string> names);  // Ascending, and each once.
+
+// A person's name is "sso:" and that at their identity provider, so no other token can have it.
+bool is_person(std::string_view name);
+std::optional<std::string> person_named(std::string_view name);  // Nothing if it does not fit.
 
 // A secret is its token's name, a tilde, and 256 random bits. So one fast hash protects it.
 std::string new_secret(std::string_view name);

@@ -18,6 +18,10 @@ export function useToken(token) {
   sessionStorage.setItem("token", token.trim().replace(/[^\x21-\x7e]/g, "?"));
 }
 
+export function hasToken() {
+  return sessionStorage.getItem("token") !== null;
+}
+
 // Drafts are for their writer alone, who may come back with a new token.
 export function keepDraftsOf(name) {
   if (sessionStorage.getItem("writer") === `${name}`) return;

@@ -3,7 +3,7 @@
 // A page is made by a function (refresh, argument) and has an `element` and an async
 // `update(version, cluster)`. It calls `refresh` when the user has changed what it should show.
 
-import { forgetToken, getCaller, getCluster, getLatest, keepDraftsOf, useToken } from "./api.js";
+import { forgetToken, getCaller, getCluster, getLatest, hasToken, keepDraftsOf, send, useToken } from "./api.js";
 import { isBound, setCaller } from "./caller.js";
 import { campaignPage, campaignsPage, patternsPage } from "./campaigns.js";
 import { changesPage } from "./changes.js";
@@ -16,6 +16,7 @@ import { lookupPage } from "./lookup.js";
 import { nodesPage } from "./nodes.js";
 import { queryPage } from "./query.js";
 import { goTo, readAgain } from "./reading.js";
+import { finishSignIn, isOffered, startSignIn } from "./sign_in.js";
 import { showCondition, showFailure, showVersion, startStopwatch } from "./staleness.js";
 
 const POLL_MS = 2000;
@@ -23,6 +24,8 @@ const PARENTS = new Map(Object.entries({ changes: "components", patterns: "query
 const main = document.querySelector("main");
 const notice = document.querySelector("#notice");
 const login = document.querySelector("#login");
+const company = document.querySelector("#company");
+const loginCause = document.querySelector("#login-cause");
 const signOut = document.querySelector("#sign-out");
 
 let page; // There is none until the node has said who the caller is.
@@ -77,14 +80,21 @@ function say(text) {
   notice.hidden = !text;
 }
 
+function sentenceOf(cause) {
+  return `${cause[0].toUpperCase()}${cause.slice(1)}.`;
+}
+
 // Someone else may sign in next, so all that was shown or typed goes.
-function askForToken(cause) {
+async function askForToken(cause, isFailure) {
   caller = page = undefined;
   setCaller(caller);
   main.replaceChildren();
   forgetHosts();
   signOut.hidden = true;
-  document.querySelector("#login-cause").textContent = cause;
+  company.hidden = !(await isOffered());
+  company.nextElementSibling.placeholder = company.hidden ? "Your token" : "Or a token";
+  login.querySelector("button:last-child").classList.toggle("primary", company.hidden);
+  loginCause.textContent = company.hidden || hasToken() || isFailure ? cause : "";
   login.showModal();
   return new Promise((resolve) => login.addEventListener("close", resolve, { once: true }));
 }
@@ -160,6 +170,7 @@ function isSelecting() {
 }
 
 async function poll() {
+  await finishSignIn().catch((error) => askForToken(sentenceOf(error.message), true));
   for (;;) {
     const asked = woken;
     woken = false;
@@ -169,7 +180,7 @@ async function poll() {
       else if (!document.hidden) await askLatest();
     } catch (error) {
       const cause = error.status ? error.message : `this node does not answer (${error.message})`;
-      const sentence = `${cause[0].toUpperCase()}${cause.slice(1)}.`;
+      const sentence = sentenceOf(cause);
       const isBeyondSites = error.status === 403 && isBound() && caller?.role !== "ingest";
       if ((error.status === 401 || error.status === 403) && !isBeyondSites) await askForToken(sentence);
       else say(sentence);
@@ -187,8 +198,13 @@ login.querySelector("form").addEventListener("submit", (event) => {
   event.target.reset();
   refresh();
 });
-signOut.addEventListener("click", () => {
+company.addEventListener("click", () => startSignIn().catch((error) => (loginCause.textContent = sentenceOf(error.message))));
+// The tab forgets its secret even if the cluster cannot end the session, and nobody else has it.
+signOut.addEventListener("click", async () => {
+  const ending = caller?.name.startsWith("sso:") && send("DELETE", "session");
   forgetToken();
+  document.body.hidden = true;
+  await Promise.allSettled([ending]);
   location.reload();
 });
 // The browser would restore the place before the page has been drawn, when there is nothing to scroll.

@@ -64,26 +64,33 @@ Caller Access::identify(Exchange& exchange, bool is_write) const {
 Caller Access::holder_of(std::string_view secret, bool is_write) const {
   using enum access::Standing;
   constexpr const char* kUnknown = "the token is not one of this cluster's";
+  constexpr const char* kEnded = "the session has ended";
   const std::optional<std::string> name = access::name_in(secret);
   if (!name) throw Rejection(401, secret.empty() ? "this cluster needs a bearer token" : kUnknown);
   const AccessService::KnownTokens known = service_.known_tokens();
   const auto found = known.named->find(*name);
+  const Bytes hash = access::hash_of(secret);
+  const bool is_person = access::is_person(*name);
   const bool matches =
-      found != known.named->end() && is_token(access::hash_of(secret), found->second.hash);
+      found != known.named->end() &&
+      (is_person ? found->second.sessions.contains(hash) : is_token(hash, found->second.hash));
+  const std::optional<int64_t> until = !matches    ? std::nullopt
+                                       : is_person ? found->second.sessions.at(hash)
+                                                   : found->second.until;
   if (matches && found->second.standing == kRevoked) throw Rejection(401, "the token was revoked");
-  if (matches && found->second.has_expired(time(nullptr)))
-    throw Rejection(401, "the token has expired");
+  if (until && *until <= time(nullptr))
+    throw Rejection(401, is_person ? kEnded : "the token has expired");
   const bool is_active = matches && found->second.standing == kActive;
   if (known.age > (is_active && !is_write ? kTrustForReads : kTrustForWrites)) {
     throw Rejection(503, "this node is out of touch with its cluster, and cannot check that token");
   }
-  if (!matches) throw Rejection(401, kUnknown);
+  if (!matches) throw Rejection(401, is_person ? kEnded : kUnknown);
   if (!is_active) {
     throw Rejection(401,
                     "the token is suspended, since the cluster was resumed or restored: an admin "
                     "must run `tidecp tokens reinstate`");
   }
-  return {*name, found->second.role, found->second.sites, found->second.until};
+  return {*name, found->second.role, found->second.sites, until, is_person ? hash : ""};
 }
 
 void Access::refuse_other_sites(const Exchange& exchange) const {

@@ -19,6 +19,7 @@ struct Caller {
   access::Role role = access::Role::kAdmin;
   std::vector<std::string> sites;  // As in access::Token.
   std::optional<int64_t> until;
+  Bytes session;  // The hash of its secret, for a person who has signed in.
 
   // A reply to such a caller is for its sites alone, and must never be given to another.
   bool is_bound() const { return !sites.empty(); }

@@ -4,7 +4,6 @@
 #include "base/error.h"
 #include "serve/documents.h"
 #include "serve/routes.h"
-#include "serve/site_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -29,7 +28,7 @@ json::object document_of(const std::string& name, const access::Token& token) {
 }
 
 void read_limits(const Call& call, access::Token& token) {
-  token.sites = checked_sites(call.list("site"));
+  token.sites = access::checked_sites(call.list("site"));
   if (call.text("site") && token.sites.empty()) throw Error(Code::kInvalid, "site names no site");
   if (!token.sites.empty() && token.role == access::Role::kAdmin)
     throw Error(Code::kInvalid, "an admin cannot be bound to sites");

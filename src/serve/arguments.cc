@@ -51,6 +51,8 @@ void check_arguments(const Arguments& taken, boost::urls::params_view query) {
   for (const auto& [name, value, has_value] : query) {
     if (name.empty() && !has_value) continue;  // A stray "?" or "&" asks for nothing.
     const auto argument = std::ranges::find(taken, name, &Argument::name);
+    if (argument == taken.end() && std::ranges::count(taken, kAnyOther, &Argument::name) > 0)
+      continue;
     if (argument == taken.end() || argument->form == Argument::kField) {
       refuse_unknown(taken, name, false);
     }

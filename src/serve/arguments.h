@@ -29,6 +29,9 @@ using Arguments = std::vector<Argument>;
 // It stands for one argument for each mode of the cluster's tensor, named as that mode is.
 inline constexpr std::string_view kEachMode = "{mode}";
 
+// With this, a route ignores the arguments that it does not name.
+inline constexpr std::string_view kAnyOther = "*";
+
 inline Arguments no_arguments() { return {}; }
 inline Arguments taking(Arguments own) { return own; }
 

@@ -26,6 +26,10 @@ Routes console_routes() {
     routes.push_back(
         {"GET", asset.name == "index.html" ? "/" : fmt::format("/console/{}", asset.name),
          no_arguments(), Audience::kAnyone, std::bind_front(get_asset, asset), Work::kInstant});
+    if (asset.name != "index.html") continue;
+    // An identity provider sends the browser back here, with arguments of its own choice.
+    routes.push_back({"GET", "/signed-in", taking({{kAnyOther}}), Audience::kAnyone,
+                      std::bind_front(get_asset, asset), Work::kInstant});
   }
   return routes;
 }

@@ -63,7 +63,7 @@ void append_entries(const json::value& item, uint64_t now, KnownGoodList& entrie
   }
   if (const auto ports = body.scalar("port")) entry.ports = parse_ports(trimmed(*ports));
   if (const auto until = body.time("until")) entry.until = parse_end(trimmed(*until), now);
-  entry.sites = checked_sites(body.list("sites").value_or(Names()));
+  entry.sites = access::checked_sites(body.list("sites").value_or(Names()));
   for (const std::string& host : hosts) entries.emplace_back(entry).host = network_text(host);
 }
 

@@ -22,7 +22,8 @@ enum class Work : uint8_t {
   kDrillDown,
   kQuery,
   kBatch,
-  kSpool,  // Moving a body to the disk or back.
+  kSpool,   // Moving a body to the disk or back.
+  kSignIn,  // It needs no token, and waits for the identity provider.
 };
 
 // How a node shares itself among its clients. Tests shrink the members that are not constants.
@@ -42,7 +43,7 @@ struct ConnectionPolicy {
   void spool_in(const std::filesystem::path& folder, uint64_t disk_limit);
 
   // In the order of Work. A batch's handler sleeps until its round, so there must be many.
-  std::array<Allowance, 11> work = {{{"requests", 1, 32},
+  std::array<Allowance, 12> work = {{{"requests", 1, 32},
                                      {"new connections", 8, 0},
                                      {"requests for its status", 32, 32},
                                      {"reads", 512, 32},
@@ -52,7 +53,8 @@ struct ConnectionPolicy {
                                      {"drill-downs", 2, 16},
                                      {"queries", 16, 64},
                                      {"batches", 4096, 192},
-                                     {"stalled uploads", 4, 0}}};
+                                     {"stalled uploads", 4, 0},
+                                     {"sign-ins", 16, 1}}};
   size_t header_mebibytes = 32;  // Of all the headers that are half read or large.
   size_t entry_mebibytes = 512;  // Of all batches, from their decoding to their admission.
 

@@ -15,6 +15,10 @@
 #include "serve/sensors.h"
 #include "serve/services.h"
 
+namespace tidecp::oidc {
+class SignIn;
+}
+
 namespace tidecp::serve {
 
 struct Route {
@@ -59,6 +63,7 @@ Routes query_routes(const Services& services);
 Routes decompose_routes(const Services& services);
 Routes cluster_routes(const Services& services, const os::Tls* tls);  // Null for none.
 Routes access_routes(const Services& services, bool has_credentials);
+Routes sign_in_routes(const Services& services, const std::shared_ptr<oidc::SignIn>& sign_in);
 Routes network_routes(const Services& services, std::shared_ptr<networks::MaxMind> maxmind);
 Routes sensor_routes(const Services& services);
 Routes backup_routes(const Services& services);

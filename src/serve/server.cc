@@ -33,6 +33,7 @@ class Server::Impl {
     }
     std::ranges::move(network_routes(services, options.maxmind), std::back_inserter(routes_));
     std::ranges::move(cluster_routes(services, tls_.get()), std::back_inserter(routes_));
+    std::ranges::move(sign_in_routes(services, options.sign_in), std::back_inserter(routes_));
     std::ranges::move(access_routes(services, options.tokens.has_value()),
                       std::back_inserter(routes_));
     routes_.push_back(open_in_trial(

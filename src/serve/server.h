@@ -9,6 +9,10 @@
 #include "serve/limits.h"
 #include "serve/services.h"
 
+namespace tidecp::oidc {
+class SignIn;
+}
+
 namespace tidecp::serve {
 
 struct Options {
@@ -18,7 +22,8 @@ struct Options {
   std::shared_ptr<os::Tls> tls;              // With it, it speaks HTTPS.
   void (*prepare_batch_thread)() = nullptr;  // Called once on each thread for batches.
   ConnectionPolicy policy;
-  std::shared_ptr<networks::MaxMind> maxmind;  // Null for none.
+  std::shared_ptr<networks::MaxMind> maxmind;  // These two are null for none.
+  std::shared_ptr<oidc::SignIn> sign_in;
 };
 
 // A node's HTTP interface and console. It borrows the services, and calls them from threads of its

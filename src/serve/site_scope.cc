@@ -33,14 +33,6 @@ bool SiteScope::is_foreign(const flows::Network& network) const {
   return foreign_->left_of({&network.addresses, 1}).empty();
 }
 
-Names checked_sites(Names names) {
-  std::ranges::for_each(names, flows::check_site_name);
-  findings::make_distinct(names);
-  if (names.size() > access::kMaxSites)
-    throw Error(Code::kInvalid, "at most {} sites may be named", access::kMaxSites);
-  return names;
-}
-
 void insist_on_site(const Caller& caller, std::string_view site) {
   if (!caller.is_bound() || std::ranges::binary_search(caller.sites, site)) return;
   throw Rejection(

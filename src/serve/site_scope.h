@@ -38,9 +38,6 @@ class SiteScope {
   HostSet foreign_;
 };
 
-// Sorts the names of the sites of a token or an entry, and keeps each once. Throws kInvalid.
-Names checked_sites(Names names);
-
 // Throws a Rejection of 403 if the caller is bound, and not to that site.
 void insist_on_site(const Caller& caller, std::string_view site);
 

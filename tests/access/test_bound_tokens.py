@@ -45,6 +45,7 @@ NARROWED = {
     *(f"GET /v1/{it}" for it in ("events", "known-good", "hosts/{address}", "hosts/{address}/cells")),
     *(f"POST /v1/{it}" for it in ("query", "decompose", "hosts", "known-good")),
     "GET /v1/versions/{version}/patterns",
+    "DELETE /v1/session",
     "PATCH /v1/findings/{id}",
     "PUT /v1/batches/{producer}/{seq}",
 }

@@ -1,14 +1,13 @@
 """Signing in to the console, in browsers that check the node's certificate."""
 
 import shutil
-import subprocess
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 import pytest
 
-from support.browser import Tab, start_browser
+from support.browser import Tab, start_browser, trust
 from support.console import BEACON, SCANNER
 from support.console import flows as flows
 from support.firefox import FirefoxError, start_firefox
@@ -24,15 +23,11 @@ def program(name: str) -> str:
 
 @pytest.fixture(params=["chromium", "firefox-esr"])
 def start_tab(request: pytest.FixtureRequest, tmp_path: Path) -> StartTab:
-    browser, certutil = program(request.param), program("certutil")
-    home = tmp_path / "home"
-    (store := home / ".pki" / "nssdb").mkdir(parents=True)
-    subprocess.run([certutil, "-d", f"sql:{store}", "-N", "--empty-password"], check=True)
+    browser, home = program(request.param), tmp_path / "home"
+    program("certutil")
 
     def start(authority: Path) -> AbstractContextManager[Tab]:
-        subprocess.run(
-            [certutil, "-d", f"sql:{store}", "-A", "-n", authority, "-t", "C,,", "-i", authority], check=True
-        )
+        store = trust(home, authority)
         if request.param == "chromium":
             return start_browser(browser, program("chromedriver"), home)
         return start_firefox(browser, store)

@@ -99,6 +99,16 @@ class Browser(Tab):
         return [entry["message"] for entry in log if entry["source"] != "network"]
 
 
+def trust(home: Path, authority: Path) -> Path:
+    """Adds that authority to a home folder's store of certificates, and returns the store."""
+    store = home / ".pki" / "nssdb"
+    if not store.exists():
+        store.mkdir(parents=True)
+        subprocess.run(["certutil", "-d", f"sql:{store}", "-N", "--empty-password"], check=True)
+    subprocess.run(["certutil", "-d", f"sql:{store}", "-A", "-n", authority, "-t", "C,,", "-i", authority], check=True)
+    return store
+
+
 @contextmanager
 def start_browser(chromium: str, chromedriver: str, home: Path | None = None) -> Iterator[Browser]:
     """Given a home folder, it checks certificates, and trusts those in that folder's .pki/nssdb."""

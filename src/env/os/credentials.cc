@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <openssl/rand.h>
 
+#include <array>
 #include <fstream>
 
 #include "base/error.h"

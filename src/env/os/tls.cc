@@ -96,7 +96,7 @@ bool has_name_beyond(ssl::context& context, ssl::context& other) {
 // As a peer would check it, as a caller and as the one that is called.
 void insist_on_own_trust(ssl::context& peers, const fs::path& dir) {
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(peers.native_handle(), &chain);
+  SSL_CTX_get0_chain_certs(peers.native_handle(), static_cast<void*>(&chain));
   for (const char* purpose : {"ssl_client", "ssl_server"}) {
     const std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> check(X509_STORE_CTX_new(),
                                                                            X509_STORE_CTX_free);

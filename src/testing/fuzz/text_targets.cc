@@ -4,8 +4,11 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <boost/json/parse.hpp>
 #include <sstream>
 
+#include "access/oidc/id_token.h"
+#include "access/oidc/settings.h"
 #include "flows/batch.h"
 #include "networks/csv.h"
 #include "serve/call.h"
@@ -160,6 +163,30 @@ void read_relp(BytesView bytes) {
 
 std::vector<Bytes> sample_frames() { return {"2 rsp 6 200 OK\n", "0 serverclose 0\n"}; }
 
+void read_sign_in_settings(BytesView bytes) {
+  oidc::Settings::parse(bytes).rights_of(std::vector<std::string>{"a", "b"});
+}
+
+std::vector<Bytes> sample_sign_in_settings() {
+  return {R"({"issuer": "https://a/b", "client_id": "c", "session_hours": 0.5, "groups": {
+    "a": {"role": "read"}, "b": {"role": "analyst", "sites": ["north"]}}})"};
+}
+
+// A provider's keys, with the token as one more field.
+void read_id_token(BytesView bytes) {
+  boost::system::error_code ignored;
+  const boost::json::value keys = boost::json::parse(bytes, ignored);
+  oidc::verified_claims(oidc::text(keys, "token"), keys, {"https://a", "c", "n", 1000});
+}
+
+std::vector<Bytes> sample_id_tokens() {
+  return {R"({"token": "eyJhbGciOiJFUzI1NiJ9.eyJpc3MiOiJodHRwczovL2EiLCJhdWQiOiJjIiwibm9uY2Ui)"
+          R"(OiJuIiwiZXhwIjoyMDAwLCJzdWIiOiJzIn0.pDt6DIp16DUsy0n6dcb-TmGCGsCe5sSDPvV96waeBJlr)"
+          R"(bJz8KPdaQgf_C18ny8mpOhB3G2-nrGcekkjYbGYPAw", "keys": [{"kty": "RSA", "n": "AQAB")"
+          R"(, "e": "AQAB"}, {"kty": "EC", "crv": "P-256", "x": "QfGfmUl2cI4tSVKKw_gak1ZAtEOb)"
+          R"(10WuG17tbPXa7b4", "y": "9WADp0_OJigdTxn3yJXCEJOkKIWsi6sIk7sfRVRfzDo"}]})"};
+}
+
 }  // namespace
 
 Targets text_targets() {
@@ -167,6 +194,8 @@ Targets text_targets() {
           {"body", decode_body, sample_bodies},
           {"flow_log", read_log, sample_logs},
           {"networks", read_networks, sample_networks},
+          {"sign_in_settings", read_sign_in_settings, sample_sign_in_settings},
+          {"id_token", read_id_token, sample_id_tokens},
           {"relp", read_relp, sample_frames}};
 }
 

@@ -9,19 +9,18 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "base/parallel.h"
 #include "base/spill.h"
 #include "base/timeline.h"
 #include "env/os/durable.h"
 #include "env/os/real_env.h"
-#include "env/os/tls.h"
 #include "node/node.h"
 #include "serve/server.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/join.h"
 #include "tools/cli/node_flags.h"
+#include "tools/cli/node_keys.h"
 
 namespace tidecp::cli {
 namespace {
@@ -88,15 +87,15 @@ void check_port_is_free(const boost::asio::ip::address& host, uint16_t port) {
 }
 
 Join describe_join(const Flags& flags, const os::Options& machine,
-                   const std::optional<os::Credentials>& credentials) {
+                   const std::optional<os::Tokens>& tokens) {
   for (const std::string& contact : flags.join) {
-    if (credentials && !contact.starts_with("https://")) {
+    if (tokens && !contact.starts_with("https://")) {
       throw Error(Code::kInvalid, "with --credentials, --join takes https:// URLs, not {}",
                   contact);
     }
   }
   client::Credentials as_admin;
-  if (credentials) as_admin = {credentials->tokens().admin, flags.node.credentials() + "/ca.pem"};
+  if (tokens) as_admin = {tokens->admin, flags.node.credentials() + "/ca.pem"};
   // Only a trial that is named takes a new member. The node's own --cluster is a name, and no id.
   if (const char* id = std::getenv("TIDECP_CLUSTER"); id != nullptr && !flags.join.empty())
     as_admin.cluster = named_cluster(id);
@@ -201,26 +200,6 @@ void await_sigterm() {
   }
 }
 
-sigset_t hang_up() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGHUP);
-  return signals;
-}
-
-void warn_of_certificates(const os::Tls& tls) {
-  if (const std::string warning = tls.status().warning; !warning.empty()) spdlog::warn(warning);
-}
-
-// All threads block the signal, so it interrupts none.
-void reload_at_each_sighup(const std::shared_ptr<os::Tls>& tls) {
-  const sigset_t signals = hang_up();
-  for (int signal = 0; sigwait(&signals, &signal) == 0;) {
-    if (tls->reload()) spdlog::info("has reloaded its certificates");
-    warn_of_certificates(*tls);
-  }
-}
-
 std::string advertised_name(const Flags& flags, const boost::asio::ip::address& bound) {
   if (!flags.advertise.empty()) return flags.advertise;
   return bound.is_unspecified() ? boost::asio::ip::host_name() : flags.host;
@@ -237,18 +216,11 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
 
 [[noreturn]] void run(const Flags& flags) {
   spdlog::set_level(spdlog::level::from_str(flags.node.log_level()));
+  const NodeKeys keys = NodeKeys::load(flags.node.credentials());
   set_thread_count(flags.node.threads());
-  std::optional<os::Credentials> credentials;
-  std::shared_ptr<os::Tls> tls;
-  if (!flags.node.credentials().empty()) {
-    credentials = os::Credentials::load(flags.node.credentials());
-    tls = std::make_shared<os::Tls>(flags.node.credentials());
-    warn_of_certificates(*tls);
-    std::thread(reload_at_each_sighup, tls).detach();
-  }
   const auto maxmind = std::make_shared<networks::MaxMind>(flags.node.mmdb_files());
   const auto bound = resolve(flags.host);
-  if (!credentials && !std::ranges::all_of(bound, &boost::asio::ip::address::is_loopback)) {
+  if (!keys.tls && !std::ranges::all_of(bound, &boost::asio::ip::address::is_loopback)) {
     throw Error(Code::kInvalid, "listening on {} needs --credentials: make them with `tidecp keys`",
                 flags.host);
   }
@@ -265,7 +237,7 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
   options.control.founders = founders(flags, address);
   options.control.address = address;
   options.control.moved = flags.moved;
-  options.url = (credentials ? "https://" : "http://") + endpoint(name, flags.port);
+  options.url = (keys.tls ? "https://" : "http://") + endpoint(name, flags.port);
   options.zone = flags.zone;
   options.control.url = options.url;
   if (flags.started_by_up) {
@@ -277,10 +249,10 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
                       .advertise = address,
                       .dir = flags.dir,
                       .cluster = flags.cluster,
-                      .tls = tls,
+                      .tls = keys.tls,
                       .disk_quota_bytes = flags.node.disk_limit_bytes(),
                       .witness_dir = flags.node.witness_dir()};
-  const Join join = describe_join(flags, machine, credentials);
+  const Join join = describe_join(flags, machine, keys.tokens);
   if (!flags.join.empty()) check_port_is_free(bound.front(), flags.port);
   const Seat seat = identify(flags, join);
   options.self = machine.self = seat.id;
@@ -294,10 +266,8 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
     auto policy = serve::ConnectionPolicy::within(options.memory_limit_bytes);
     policy.spool_in(flags.dir, flags.node.disk_limit_bytes());
     node->access().set_room_aside();
-    serve::Server server(
-        node->services(),
-        {flags.host, flags.port, credentials ? std::optional(credentials->tokens()) : std::nullopt,
-         tls, forgo_allocator_cache, policy, maxmind});
+    serve::Server server(node->services(), {flags.host, flags.port, keys.tokens, keys.tls,
+                                            forgo_allocator_cache, policy, maxmind, keys.sign_in});
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);
@@ -353,8 +323,6 @@ void add_node_command(CLI::App& app) {
   flags->node.add_to(*command);
   command->callback([flags] {
     for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, on_signal);
-    const sigset_t signals = hang_up();
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     run(*flags);
   });
 }

@@ -1,0 +1,50 @@
+# Sign-in through an identity provider
+
+## The problem
+
+A provider with 400 analysts had to hand each a token and our `ca.pem`, and to remember to revoke it. Only the options in bold were built, so the others have reasons and no figures.
+
+## A sign-in that has begun
+
+The browser may come back to another node than the one that sent it away.
+
+| Option | Outcome |
+|---|---|
+| A record for each attempt | Anyone could write to the control log, with no token |
+| A signed cookie | Needs a key that all nodes share, and brings cookies to a console that has none |
+| **The tab keeps one random secret, and the state, nonce and PKCE verifier are hashes of it** | No node stores anything. A code that is planted in a tab fails on the state, and a stolen one on the verifier or the nonce |
+
+## Sessions
+
+| Option | Outcome |
+|---|---|
+| Send the ID token with each request | A signature to check each time, a life of minutes, and no sign-out |
+| A token that the cluster signs | Sign-out still needs a list in the ledger, and a restore would undo it |
+| A named token for each session | The list fills with tabs. When one ends, nothing says to which sites the author of a note belonged |
+| **One entry among the named tokens for each person, which holds their sessions** | Revoking, the rules for a node that is cut off, backups and the audit log needed no new code |
+
+A person's sessions share one role, and providers let people choose their `preferred_username`. So someone could have taken an admin's name first, and been raised when the admin signed in. The entry therefore holds a hash of the issuer and `sub`, and refuses another account. The prefix `sso:` keeps a person from being `admin.token`.
+
+A restore suspends named tokens until an admin has checked them. Sessions are dropped instead, since signing in again is one click.
+
+## Several groups
+
+The highest role with all groups' sites would make a reader of south an analyst there. A role for each site would have touched every route. So only the groups with the highest role count. A field that is misspelt, or an empty list of sites, is refused, since both would otherwise mean all sites.
+
+## The library
+
+| Debian 12 has | Outcome |
+|---|---|
+| cpp-jwt 1.4 | Only headers, so a security fix would not reach installed nodes. It also needs a third JSON library |
+| rhonabwy 1.1 | Reads JWKs itself, but brings its own HTTP client and two more libraries |
+| **libjwt 1.10** | Small, and on OpenSSL. It takes keys only as PEM, which cost 45 lines, and has no PS256 |
+
+libjwt lets the token choose its algorithm, and checks no signature when it is given no key. So a token signed by HS256 with the public key as its secret passes it, and we refuse that afterwards. The test has both cases.
+
+Keys are not cached. A sign-in already waits for the provider, and one more request does away with unknown key ids, refreshes and withdrawn keys. They are fetched only after the provider has taken the code. Sign-ins have 16 threads of their own, so a slow provider holds up nothing else.
+
+## What stands in the way
+
+- A group that is taken away counts until the session ends. Following it sooner needs refresh tokens in the ledger, or the provider's back-channel logout.
+- Anyone can make a node ask the provider about a code, 16 at a time, and so delay real sign-ins.
+- Glewlwyd is the only real provider that was tried.

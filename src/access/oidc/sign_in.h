@@ -1,0 +1,56 @@
+#pragma once
+
+// OpenID Connect's authorization code flow. A browser's tab keeps one secret, the *attempt*, from
+// which the state, the nonce and PKCE's verifier all follow. So no node remembers a sign-in that
+// has begun, and any may finish it. See journal/sign-in.md.
+
+#include <filesystem>
+#include <mutex>
+
+#include "access/oidc/settings.h"
+
+namespace tidecp::oidc {
+
+// Whom the provider has vouched for.
+struct Person {
+  std::string name;     // As the cluster knows them: see access::is_person().
+  std::string subject;  // The provider's lasting id.
+  std::vector<std::string> groups;
+  std::optional<access::Token> token;  // With no session yet. None if no group gives access.
+};
+
+// Thread-safe. Its calls wait for the provider, and throw kUnavailable if that gives no answer of
+// use, and kNotFound if there are no settings.
+class SignIn {
+ public:
+  struct Start {
+    std::string url;  // Where the browser goes.
+    std::string attempt;
+  };
+
+  struct Return {
+    std::string attempt;
+    std::string redirect_uri;
+    std::string state;
+    std::string code;
+  };
+
+  // Reads sign-in.json in that folder, if it is there. Throws kInvalid if it is bad.
+  explicit SignIn(const std::filesystem::path& dir);
+  void reload();  // The same. If it throws, the old settings stay.
+
+  bool is_offered() const;
+  Start start(const std::string& redirect_uri);
+  Person finish(const Return& given);  // Throws kInvalid if anything fails its check.
+
+ private:
+  class Provider;
+
+  std::shared_ptr<Provider> provider() const;
+
+  const std::filesystem::path file_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<Provider> provider_;
+};
+
+}  // namespace tidecp::oidc
