@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/parallel.h"
 #include "factors/rows.h"
 #include "factors/scan.h"
 
@@ -31,17 +32,60 @@ std::vector<Block> read_blocks(wire::Reader& reader, int mode, size_t width, siz
   return writer.finish();
 }
 
+// Some of a mode's rows in their wire form.
+struct Encoded {
+  size_t rows = 0;
+  Bytes bytes;
+};
+
+// As wire::Writer does, which is several times slower for being safe to call anywhere.
+char* put_varint(uint64_t value, char* out) {
+  for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
+  *out = static_cast<char>(value);
+  return out + 1;
+}
+
+Encoded encode(Layers layers, HashRange range) {
+  constexpr size_t kMostRowBytes = wire::Stream::kMostKeyBytes + kMaxRowWords * sizeof(Word);
+  std::array<char, 16 * kMostRowBytes> buffer;
+  char* out = buffer.data();
+  Encoded encoded;
+  for (Scan scan(layers, range); !scan.done(); scan.next(), ++encoded.rows) {
+    if (out > buffer.end() - kMostRowBytes)
+      encoded.bytes.append(buffer.data(), std::exchange(out, buffer.data()));
+    out = put_varint(scan.place().key.low, put_varint(scan.place().key.high, out));
+    const std::span<const Word> row = scan.words().subspan(kKeyWords);
+    std::memcpy(out, row.data(), row.size_bytes());
+    out += row.size_bytes();
+  }
+  encoded.bytes.append(buffer.data(), out);
+  encoded.bytes.shrink_to_fit();
+  return encoded;
+}
+
 }  // namespace
 
 void Rows::write(wire::Writer& writer) const {
+  constexpr size_t kMostCountBytes = 10;
+  constexpr size_t kSpareOneIn = 8;  // So that what follows the rows seldom moves them.
+  std::vector<std::vector<Encoded>> by_mode;
+  size_t bytes = writer.size() + 2 * kMostCountBytes;
+  for (const Stack& stack : stacks_) {
+    const std::vector<HashRange> shares = shares_of(stack);
+    std::vector<Encoded>& parts = by_mode.emplace_back(shares.size());
+    parallel_for(shares.size(), [&](size_t i, int) { parts[i] = encode(stack, shares[i]); });
+    for (const Encoded& part : parts) bytes += part.bytes.size() + kMostCountBytes;
+  }
+  writer.reserve(bytes + bytes / kSpareOneIn);
   writer.put(stacks_.size());
   writer.put(width_);
-  for (int mode = 0; mode < modes(); ++mode) {
-    writer.put(count(mode));
-    for (Scan scan(stacks_[mode]); !scan.done(); scan.next()) {
-      const std::span<const Word> row = scan.words().subspan(kKeyWords);
-      writer.put(scan.place().key);
-      writer.raw(row.data(), row.size_bytes());
+  for (std::vector<Encoded>& parts : by_mode) {
+    size_t rows = 0;
+    for (const Encoded& part : parts) rows += part.rows;
+    writer.put(rows);
+    for (Encoded& part : parts) {
+      const Bytes some = std::move(part.bytes);
+      writer.raw(some.data(), some.size());
     }
   }
 }

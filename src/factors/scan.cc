@@ -6,17 +6,6 @@
 
 namespace tidecp::factors {
 
-bool Scan::Cursor::advance() {
-  record.words += size;
-  if (record.words == block->words.data() + block->words.size()) {
-    if (block++ == &layer->blocks().back()) return false;
-    record.words = block->words.data();
-  }
-  size = record.size(layer->width());
-  place = {hash(record.key(), layer->mode()), record.key()};
-  return true;
-}
-
 Scan::Scan(Layers layers, HashRange range) : last_(range.last) {
   for (const auto& layer : layers) {
     auto block = std::ranges::lower_bound(layer->blocks(), range.first, {}, &Block::first_hash);
@@ -31,13 +20,12 @@ Scan::Scan(Layers layers, HashRange range) : last_(range.last) {
   find_least();
 }
 
-void Scan::next() {
-  const Place passed = place();
+// The least cursor has left `passed`, or ended there.
+void Scan::catch_up(Place passed, bool has_ended) {
   for (size_t i = cursors_.size(); i-- > least_;) {
     Cursor& cursor = cursors_[i];
-    if (cursor.place == passed && (!cursor.advance() || cursor.place.hash > last_)) {
-      cursors_.erase(cursors_.begin() + i);
-    }
+    const bool is_over = i == least_ ? has_ended : cursor.place == passed && !cursor.advance();
+    if (is_over || cursor.place.hash > last_) cursors_.erase(cursors_.begin() + i);
   }
   find_least();
 }
@@ -46,6 +34,10 @@ void Scan::find_least() {
   least_ = 0;
   for (size_t i = 1; i < cursors_.size(); ++i) {
     if (cursors_[i].place < cursors_[least_].place) least_ = i;
+  }
+  alone_below_ = last_;
+  for (size_t i = 0; i < cursors_.size(); ++i) {
+    if (i != least_) alone_below_ = std::min(alone_below_, cursors_[i].place.hash);
   }
 }
 

@@ -26,7 +26,14 @@ class Scan {
   const Place& place() const { return cursors_[least_].place; }
   Record record() const { return cursors_[least_].record; }
   std::span<const Word> words() const { return {record().words, cursors_[least_].size}; }
-  void next();
+
+  // Most records follow one of the same layer.
+  void next() {
+    Cursor& cursor = cursors_[least_];
+    const Place passed = cursor.place;
+    const bool has_ended = !cursor.advance();
+    if (has_ended || cursor.place.hash >= alone_below_) catch_up(passed, has_ended);
+  }
 
  private:
   struct Cursor {
@@ -36,14 +43,26 @@ class Scan {
     size_t size;  // Of the record, in words.
     Place place;
 
-    bool advance();  // False at the layer's end.
+    // False at the layer's end.
+    bool advance() {
+      record.words += size;
+      if (record.words == block->words.data() + block->words.size()) {
+        if (block++ == &layer->blocks().back()) return false;
+        record.words = block->words.data();
+      }
+      size = record.size(layer->width());
+      place = {hash(record.key(), layer->mode()), record.key()};
+      return true;
+    }
   };
 
+  void catch_up(Place passed, bool has_ended);
   void find_least();
 
   std::vector<Cursor> cursors_;
   size_t least_ = 0;
   uint64_t last_;
+  uint64_t alone_below_ = 0;  // No other cursor is at a lower hash.
 };
 
 // Cuts all hashes into consecutive ranges that are worth a parallel item each.
