@@ -77,6 +77,13 @@ struct UpdatePolicy {
   double first_reading = 1.5;
   double calm_growth = 0.5;
   double restless_growth = 0.15;
+  // While readings correct nothing, each waits until the calm has lasted so many times as long, but
+  // for no more than this share of the tensor. A step that changes a component's product with the
+  // changes by the third share ends the calm: the sums of its rows' peers have missed that.
+  double calm_back_off = 3;
+  double longest_calm_wait = 0.5;
+  double most_calm_gain = 0.1;
+  double least_calm_product = 10;  // A component with less counts as having this.
   double missed = 0.04;  // A row has moved if it has by this share of itself.
   // From this share of a row on, its open cells speak for the rest.
   double least_open_share = 0.15;

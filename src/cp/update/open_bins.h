@@ -16,7 +16,8 @@
 //
 // Rounds add their changes to U as they read them. U follows the other modes' rows only as the
 // model's does, which is too little for a host whose peers are new as well. So now and then a flush
-// reads the bin again, and corrects the rows by what U had missed.
+// reads the bin again, and corrects the rows by what U had missed. It does so ever more rarely
+// while that is nothing, and no step gives cause to expect otherwise.
 
 #include "cp/algebra.h"
 #include "cp/model.h"

@@ -93,6 +93,7 @@ class Round {
     next_.upkeep.unchecked += batch_.size();
     next_.upkeep.unsolved += batch_.size();
     next_.upkeep.is_suspect |= shares_[StepTotals::kSuspect] > policy_.most_lagging;
+    if (options_.period) note_calm(next_.upkeep);
     if (options_.period && batch_.size() > 0)
       next_.upkeep.surprises = shares_[StepTotals::kSurprises] /
                                std::max(batch_.size(), *options_.period / policy_.haste);
@@ -154,12 +155,20 @@ class Round {
     return order;
   }
 
-  void close_books(OpenBin& bin) const {
+  void note_calm(RowUpkeep& upkeep) const {
+    upkeep.calm += batch_.size();
+    if (has_reread_) upkeep.calm_when_read = upkeep.calm;
+    if (!is_calm_ || upkeep.is_suspect) upkeep.calm = upkeep.calm_when_read = 0;
+  }
+
+  void close_books(OpenBin& bin) {
     if (!bin.is_summed()) return;
+    has_reread_ |= bin.state == State::kReread;
     bin.state = State::kSummed;
     if (reads(bin)) {
       bin.read_at = bin.energy;
       bin.was_off = shares_[StepTotals::kCorrected] > policy_.most_lagging / 2;
+      is_calm_ &= !bin.was_off;
     }
     if (options_.aligns) bin.aligned = bin.row;
     if (options_.is_complete) bin.pull -= hadamard(cache_.grams(), time_) * bin.row;
@@ -397,6 +406,8 @@ class Round {
   // For a step that is summed, and whose untouched rows got these `scales`.
   void book_mode(int mode, Stepped& stepped, const VectorXd& scales) {
     const auto& [move, products, counts, loud, led] = stepped.totals;
+    const ArrayXd gains = products.col(1) - products.col(0);
+    is_calm_ &= (gains.abs() <= policy_.most_calm_gain * inner_.array().abs().max(policy_.least_calm_product * unit_)).all();
     // Differences lose more to rounding, but only they allow for the rows that were left alone.
     inner_ = options_.solves_all_named ? VectorXd(products.col(1))
                                        : inner_ + products.col(1) - products.col(0);
@@ -450,6 +461,8 @@ class Round {
   Model next_ = model_;
   OpenSums open_;
   std::array<bool, kMaxModes> is_solved_{};
+  bool has_reread_ = false;
+  bool is_calm_ = true;  // See RowUpkeep::calm.
   std::vector<ArrayXd> drifts_;         // Of each mode that has moved. See loud_drifts().
   ArrayXd led_ = ArrayXd::Zero(rank_);  // See StepTotals::led.
   VectorXd inner_;                      // <changes, each component of the new model>
