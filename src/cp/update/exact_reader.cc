@@ -54,8 +54,7 @@ std::vector<Indexes> ExactReader::given_named() const {
 void ExactReader::without_time(Shards& rows, absl::FunctionRef<void()> body) const {
   const int time = layout().modes() - 1;
   Matrix& times = layout().team().size() == 1 ? rows.own[time] : rows.copies.dense()[time];
-  Matrix ones(times.rows(), times.cols());
-  for (size_t i = 0; i < ones.rows(); ++i) std::ranges::fill(ones.row(i), 1.0F);
+  Matrix ones = all_ones(times.rows(), times.cols());
   std::swap(times, ones);
   body();
   std::swap(times, ones);

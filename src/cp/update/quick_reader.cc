@@ -4,13 +4,14 @@
 
 #include "cp/solve/row_ops.h"
 #include "tensor/columns/loops.h"
+#include "tensor/kernels/adder.h"
+#include "tensor/kernels/sieve.h"
 
 namespace tidecp::cp {
 namespace {
 
 using tensor::Index;
 using tensor::Matrix;
-using Line = Eigen::Array<float, Matrix::kPadding, 1>;
 
 // One of the sums that a round needs.
 struct Wanted {
@@ -19,34 +20,21 @@ struct Wanted {
   Sums sums;
 };
 
-// Adds each cell's value times its rows in these modes to its row of `out`.
-void add_products(std::span<const Sifted::Cell* const> cells, const tensor::Factors& factors,
-                  std::span<const int> modes, Wanted& wanted) {
-  constexpr size_t kAhead = 12;
-  Matrix& out = wanted.sums.rows;
-  const auto row_in = [&](int mode, const Sifted::Cell* cell) {
-    const tensor::Subset* subset = factors.subsets[mode];
-    return factors[mode].row(subset ? (*subset)[cell->index[mode]] : cell->index[mode]).data();
-  };
-  const auto row_out = [&](const Sifted::Cell* cell) {
-    return out.row(wanted.sums.labels->before(cell->index[wanted.mode])).data();
-  };
-  const auto fetch = [&](const float* row) {
-    for (size_t r = 0; r < out.stride(); r += Matrix::kPadding) __builtin_prefetch(row + r);
-  };
-  std::array<const float*, kMaxModes> rows{};
-  for (size_t i = 0; i < cells.size(); ++i) {
-    const Sifted::Cell* later = cells[std::min(i + kAhead, cells.size() - 1)];
-    for (const int mode : modes) fetch(row_in(mode, later));
-    fetch(row_out(later));
-    for (size_t k = 0; k < modes.size(); ++k) rows[k] = row_in(modes[k], cells[i]);
-    float* sums = row_out(cells[i]);
-    for (size_t r = 0; r < out.stride(); r += Matrix::kPadding) {
-      Line product = Line::Constant(cells[i]->value);
-      for (size_t k = 0; k < modes.size(); ++k) product *= Line::Map(rows[k] + r);
-      Line::Map(sums + r) += product;
+// Adds the MTTKRP of the `chosen` cells to `out`.
+void add_products(std::span<const Sifted::Cell> cells, std::span<const uint32_t> chosen,
+                  const tensor::Operands& operands, int mode, Matrix& out) {
+  tensor::Adder adder(operands, mode, out.data());
+  tensor::Block block{};
+  for (size_t first = 0; first < chosen.size(); first += tensor::kBlockCells) {
+    block.size = 0;
+    for (const uint32_t i : tensor::slice(chosen, first, tensor::kBlockCells)) {
+      for (int k = 0; k < kMaxModes; ++k) block.index[k][block.size] = cells[i].index[k];
+      block.value[block.size++] = cells[i].value;
     }
+    tensor::keep_cells(tensor::renumber_block(block, operands.subsets), operands, block);
+    adder.add(block);
   }
+  adder.finish();
 }
 
 // A preview travels as whole numbers, which are short, and have the same sum in any order.
@@ -90,26 +78,27 @@ QuickReader::Parts QuickReader::own_parts(const Shards& rows, std::span<const Op
   for (size_t i = 0; i < bin_of.size(); ++i)
     bin_of[i] = std::ranges::find(bins, labels[time][i], &OpenBin::key) - bins.begin();
 
-  const tensor::Factors factors = layout().for_cells(rows);
+  const tensor::Operands whole = tensor::operands_of(layout().cells(), layout().for_cells(rows));
+  const Matrix ones = all_ones(labels[time].size(), rows.own[time].cols());
   tensor::parallel_if_large(cells_.size(), all.size(), [&](size_t i, int /*slot*/) {
     auto& [mode, bin, sums] = all[i];
-    std::vector<const Sifted::Cell*> chosen;
+    tensor::Buffer<uint32_t> chosen(cells_.size());
+    size_t count = 0;
+    for (size_t k = 0; k < cells_.size(); ++k) {
+      const Sifted::Cell& cell = cells_[k];
+      chosen[count] = k;
+      count += uint32_t{mode == time} | (cell.unsettled >> mode & uint32_t{bin_of[cell.index[time]] == bin.value_or(bins.size())});
+    }
+    chosen.resize(count);
     // The round adds to the sums of time, so they have a row for every label.
-    const size_t count = labels[mode].size();
-    tensor::LabelSet named = mode == time ? tensor::LabelSet::all(count) : tensor::LabelSet(count);
-    for (const Sifted::Cell& cell : cells_) {
-      if (mode != time && ((cell.unsettled >> mode & 1) == 0 ||
-                           bin_of[cell.index[time]] != bin.value_or(bins.size())))
-        continue;
-      chosen.push_back(&cell);
-      named.insert(cell.index[mode]);
-    }
-    std::vector<int> others;
-    for (int other = 0; other < (bin ? time : time + 1); ++other) {
-      if (other != mode) others.push_back(other);
-    }
-    sums.rows.reset(sums.labels.emplace(std::move(named)).size() + 1, rows.own[time].cols());
-    add_products(chosen, factors, others, all[i]);
+    const size_t size = labels[mode].size();
+    tensor::LabelSet named = mode == time ? tensor::LabelSet::all(size) : tensor::LabelSet(size);
+    for (size_t k = 0; mode != time && k < count; ++k) named.insert(cells_[chosen[k]].index[mode]);
+    tensor::Operands operands = whole;
+    operands.subsets[mode] = &sums.labels.emplace(std::move(named));
+    if (bin) operands.rows[time] = ones.data();
+    sums.rows.reset(sums.labels->size() + 1, ones.cols());
+    add_products(cells_, chosen, operands, mode, sums.rows);
   });
   return all;
 }

@@ -25,7 +25,7 @@ class QuickReader final : public Reader {
                       std::span<const OpenBin> bins) const;
   void sum_all(Parts parts, size_t open_bins, Rider* rider);
 
-  std::vector<Sifted::Cell> cells_;
+  tensor::Buffer<Sifted::Cell> cells_;
   std::vector<ModeSums> sums_;
 };
 

@@ -7,6 +7,13 @@
 
 namespace tidecp::cp {
 
+// The time factor of sums that lack it.
+inline tensor::Matrix all_ones(size_t rows, size_t cols) {
+  tensor::Matrix ones(rows, cols);
+  for (size_t i = 0; i < rows; ++i) std::ranges::fill(ones.row(i), 1.0F);
+  return ones;
+}
+
 // For a layout's own labels.
 struct ModeSums {
   struct OfBin {

@@ -20,6 +20,7 @@ using tensor::kBlockCells;
 using Flags = std::array<uint8_t, kBlockCells>;
 
 constexpr size_t kPiecesForPart = 32768;
+constexpr size_t kCellsForCopy = 32;  // So many are copied in the time that one is worked on.
 constexpr size_t kLabelsForMark =
     256;  // With more for each use, marking them costs more than sorting.
 
@@ -225,13 +226,15 @@ Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, Sif
                                  mode + 1 == modes ? named_bins : Indexes());
   });
   sifted.batch = Batch::of(changes, bins);
-  size_t kept = 0;
-  for (const Part& part : parts) kept += part.cells.size();
-  sifted.cells.reserve(kept);
+  std::vector<size_t> firsts{0};
   for (const Part& part : parts) {
-    sifted.cells.insert(sifted.cells.end(), part.cells.begin(), part.cells.end());
+    firsts.push_back(firsts.back() + part.cells.size());
     for (int mode = 0; mode < modes; ++mode) sifted.batch.unsettled[mode] += part.by_mode[mode];
   }
+  sifted.cells.resize(firsts.back());
+  tensor::parallel_if_large(firsts.back() / kCellsForCopy, parts.size(), [&](size_t p, int /*slot*/) {
+    std::ranges::copy(parts[p].cells, sifted.cells.begin() + firsts[p]);
+  });
   return sifted;
 }
 

@@ -18,7 +18,7 @@ struct Sifted {
 
   // Those of the cells, and the changes' other time bins.
   std::vector<tensor::Labels> labels;
-  std::vector<Cell> cells;
+  tensor::Buffer<Cell> cells;
   Batch batch;  // This member's part, of all the changes.
 };
 
