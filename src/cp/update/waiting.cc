@@ -1,5 +1,7 @@
 #include "cp/update/waiting.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <ranges>
@@ -274,6 +276,10 @@ Flushed flush_rows(Context context, const Model& frozen, const Cells* all) {
       context, base, changes, reading,
       {period, waiting.books.totals.changed / std::max(period, std::numeric_limits<double>::min()),
        residual_energy(frozen.summary)});
+  if (context.team.is_root()) {
+    spdlog::debug("a flush read {} bins, and the open sums have been calm for {:.3f} of the tensor",
+                  reading.bins.size(), after.upkeep.calm / after.summary.energy);
+  }
   // A flush that a pause has brought on must cost no more than its few changes do.
   bool is_due = owes_rows(after);
   if (after.upkeep.unchecked >= policy.largest_batch * period || has_leapt(frozen)) {
