@@ -14,7 +14,7 @@ using CellCounts = std::map<uint64_t, uint64_t>;
 
 constexpr size_t kMostFollowed = 2048;
 
-constexpr double kFollowedSurprise = 3;
+constexpr double kFollowedSurprise = 1;
 
 // Of a worker's memory.
 constexpr double kFibresShare = 0.45;
@@ -51,12 +51,14 @@ std::vector<Sighting> sightings_of(Claims claims, const Followed& followed,
     const auto [number, site] = key;
     auto& [start, activity] = *block.periods.begin();
     const auto cells = static_cast<double>(block.cells);
+    float earlier = 0;
     if (number < followed.size()) {
       activity.surprise = static_cast<float>(kFollowedSurprise * std::log1p(cells));
       block.anchors.insert(followed[number]);
     } else if (const Candidate& it = candidates[number - followed.size()];
                it.anchor.kind == Anchor::Kind::kFibre) {
       activity.surprise = static_cast<float>(it.surprise * cells);
+      earlier = static_cast<float>(it.earlier_surprise * cells);
       block.fibres = block.first_seen == start ? block.cells : 0;
       block.anchors[{it.anchor.kind, 0, it.anchor.target & (kHostBits | kPortBits)}] = {start,
                                                                                         start};
@@ -66,7 +68,7 @@ std::vector<Sighting> sightings_of(Claims claims, const Followed& followed,
       block.fibres = block.cells;
       block.anchors[it.anchor] = {start, start};
     }
-    sightings.push_back({site, std::move(block)});
+    sightings.push_back({site, std::move(block), earlier});
   }
   return sightings;
 }
@@ -89,18 +91,21 @@ class Detector::Search {
     const bool claims = turn.judges && purpose != Purpose::kRelearn;
     if (!claims && !turn.learns) return;
     const Followed followed = claims ? agree_on_followed(period) : Followed();
-    const PeriodPass::Terms terms{store_, terms_.known_good, period,     own_.learnt_, turn.learns,
-                                  claims, followed,          last_source};
+    const PeriodPass::Terms terms{store_,       terms_.known_good, period,
+                                  own_.learnt_, turn.learns,       claims,
+                                  followed,     own_.services_,    last_source};
     PeriodPass pass(terms);
     PeriodPass::Counted counted = pass.count(groups, own_.rates_.size() * team_.size());
     // In the first period all fibres are new, which says nothing of rates.
     if (period.tick > 0) {
-      const Candidates own = judge_parts(Counts::deal(team_, std::move(counted.by_thread)), turn);
+      const Candidates best = judge_parts(Counts::deal(team_, std::move(counted.by_thread)), turn);
+      if (claims) claim(pass, best, followed, purpose == Purpose::kClose);
       if (turn.learns) {
         team_.sum(counted.births_by_port);
         own_.ports_.learn(counted.births_by_port);
+        own_.services_.clear();
+        for (const auto& [callers, target] : best.services) own_.services_.insert(target);
       }
-      if (claims) claim(pass, own, followed, purpose == Purpose::kClose, period.seconds);
     }
     if (!turn.learns) return;
     own_.learnt_.push_back(period);
@@ -109,7 +114,7 @@ class Detector::Search {
 
  private:
   Followed agree_on_followed(const Period& period) {
-    Followed followed = tracker_.bursts(period.start, period.seconds);
+    Followed followed = tracker_.bursts(period.start);
     if (followed.size() > kMostFollowed) followed.resize(kMostFollowed);
     return team_.agree(followed);
   }
@@ -122,24 +127,23 @@ class Detector::Search {
     Candidates all;
     for (const Candidates& it : by_part) all.add(it);
     all.keep_best();
-    return all;
-  }
-
-  void claim(PeriodPass& pass, const Candidates& own, const Followed& followed, bool is_closed,
-             uint64_t period_seconds) {
-    Candidates best = team_.agree(reduce(team_, own, [](Candidates& sum, const Candidates& more) {
+    return team_.agree(reduce(team_, std::move(all), [](Candidates& sum, const Candidates& more) {
       sum.add(more);
       sum.keep_best();
     }));
-    std::vector<Candidate> candidates = std::move(best.bursts);
+  }
+
+  void claim(PeriodPass& pass, const Candidates& best, const Followed& followed, bool is_closed) {
+    std::vector<Candidate> candidates = best.bursts;
     candidates.insert(candidates.end(), best.fibres.begin(), best.fibres.end());
+    std::ranges::stable_partition(candidates, &Candidate::is_outlier);
     Claims claims = reduce(team_, pass.claim(candidates),
                            [](Claims& sum, Claims more) { sum.add(std::move(more)); });
     if (!claims.blocks.empty() &&
         claims.blocks.rbegin()->first.first >= followed.size() + candidates.size()) {
       throw Error(Code::kCorrupt, "a worker has claims of no anchor");
     }
-    tracker_.add(sightings_of(std::move(claims), followed, candidates), is_closed, period_seconds);
+    tracker_.add(sightings_of(std::move(claims), followed, candidates), is_closed);
   }
 
   Detector& own_;
@@ -163,7 +167,6 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
       sum[start] = {sum[start].first + it.first, std::max(sum[start].second, it.second)};
   });
   Agenda::Situation now{.listed = listed.progress, .known_good = terms.known_good_digest};
-  now.listed.period_seconds = seconds;
   if (!learnt_.empty()) now.learnt = learnt_.back().start;
   std::map<uint64_t, uint64_t> last_sources;
   for (const auto& [start, it] : census) {
@@ -176,7 +179,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
 
   if (agenda.starts_anew) *this = {};
   rates_.resize(Counts::parts_of_member(team.size()));
-  Tracker tracker(team.is_root() ? listed.patterns : Patterns());
+  Tracker tracker(team.is_root() ? listed.patterns : Patterns(), seconds);
   tracker.forget_open();
   if (agenda.judges_again && agenda.closing.size() > kSettlingTicks)
     tracker.forget_from(agenda.closing[kSettlingTicks]);
@@ -206,7 +209,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   }
   if (!team.is_root()) return {};
   const Progress progress = agenda.outcome(now);
-  return {std::move(tracker).finish(progress, terms.known_good, terms.limits), progress};
+  return {std::move(tracker).finish(progress.newest(), terms.known_good, terms.limits), progress};
 }
 
 size_t Detector::bytes() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/team.h"
 #include "findings/novelty/memories.h"
 #include "findings/novelty/rates.h"
@@ -39,6 +41,7 @@ class Detector {
   Memories memories_;
   std::vector<Rates> rates_;  // Of each of this worker's parts.
   PortShares ports_;
+  absl::flat_hash_set<Target> services_;
 };
 
 }  // namespace tidecp::patterns

@@ -10,8 +10,11 @@ using enum Anchor::Kind;
 // The births that are expected in a period of an anchor with no past.
 constexpr float kSourcePrior = 2;
 constexpr float kHostPrior = 1;
+constexpr float kHostPortPrior = 0.25F;
 constexpr float kNetworkPrior = 4;
 constexpr float kHostShare = 0.002F;  // Of a source's births, those to any one host.
+
+constexpr uint32_t kLeastRegulars = 3;  // Of a service.
 
 // Of single fibres.
 constexpr double kUsualValue = 0.9;  // Of a cell, in log1p, and the least variance of that.
@@ -30,6 +33,7 @@ void for_each_group(std::span<const Target> words, Target bits, auto visit) {
   }
 }
 
+uint32_t settled_in(Target word) { return sightings_in(word) == kSettled ? fibres_in(word) : 0; }
 uint32_t births_in(Target word) { return sightings_in(word) == kBirth ? fibres_in(word) : 0; }
 
 uint32_t births_in(std::span<const Target> words) {
@@ -81,18 +85,22 @@ class Judge {
     }
   }
 
+  // A network counts each host and port once, so that it does not take the bursts of single hosts.
   void judge_network(std::span<const Target> words) {
+    for_each_group(words, kHostBits, [&](std::span<const Target> of_host) { judge_host(of_host); });
     uint32_t births = 0;
-    for_each_group(words, kHostBits,
-                   [&](std::span<const Target> of_host) { births += judge_host(of_host); });
-    if (births < kLeastBirths) return;
+    Target last = kRepeatBits;
+    for (const Target word : words) {
+      const Target target = word & (kHostBits | kPortBits);
+      if (sightings_in(word) != kBirth || std::exchange(last, target) == target) continue;
+      by_port_.add(port_in(word), 1);
+      ++births;
+    }
     // A network's births make no pattern, but say what to expect of each port.
     std::vector<Candidate> unwanted;
-    const float expected = rates_.observe({kFibre, 0, words[0] & kNetworkBits}, births,
-                                          kNetworkPrior, turn_, unwanted);
-    for (const Target word : words) {
-      if (births_in(word) > 0) by_port_.add(port_in(word), births_in(word));
-    }
+    const Anchor network{kFibre, 0, words[0] & kNetworkBits};
+    const float expected =
+        births < kLeastBirths ? 0 : rates_.observe(network, births, kNetworkPrior, turn_, unwanted);
     by_port_.drain([&](uint32_t port, uint32_t count) {
       const Target target = target_of(words[0] & kNetworkBits, port, 0, 0);
       observe(anchor_of(kNetworkPort, 0, target), count, expected * ports_.of(port));
@@ -112,27 +120,37 @@ class Judge {
                           found_.bursts);
   }
 
-  // Returns its births.
-  uint32_t judge_host(std::span<const Target> words) {
+  void judge_host(std::span<const Target> words) {
     uint32_t births = 0;
+    uint32_t settled = 0;
     bool may_stand_out = false;
     for (const Target word : words) {
+      settled += settled_in(word);
       births += births_in(word);
       may_stand_out |=
           sightings_in(word) > kBirth || (births_in(word) > 0 && level_in(word) > kQuietLevel);
     }
     may_stand_out &= turn_.judges;
-    if (births < kLeastBirths && !may_stand_out) return births;
+    if (settled >= kLeastRegulars && turn_.learns) note_services(words);
+    if (births < kLeastBirths && !may_stand_out) return;
     const float expected = observe(anchor_of(kHost, 0, words[0]), births, kHostPrior);
     for_each_group(words, kPortBits, [&](std::span<const Target> of_port) {
       const uint32_t count = births_in(of_port);
       if (count >= kLeastBirths) {
         observe(anchor_of(kHostPort, 0, of_port[0]), count,
-                expected * ports_.of(port_in(of_port[0])));
+                kHostPortPrior + expected * ports_.of(port_in(of_port[0])));
       }
       if (may_stand_out) judge_fibres(of_port, count, expected);
     });
-    return births;
+  }
+
+  void note_services(std::span<const Target> of_host) {
+    for_each_group(of_host, kPortBits, [&](std::span<const Target> words) {
+      uint32_t settled = 0;
+      for (const Target word : words) settled += settled_in(word);
+      if (settled >= std::max(kLeastRegulars, 2 * births_in(words)))
+        found_.services.emplace_back(settled, words[0] & (kHostBits | kPortBits));
+    });
   }
 
   // A fibre may come again by chance if its host gets many new ones.
@@ -154,15 +172,20 @@ class Judge {
       const uint32_t sightings = sightings_in(equal[0]);
       if (sightings == kSettled) return;
       const double value = level_in(equal[0]) * kLevelStep;
-      Crowd others = is_mostly_new ? all : settled;
-      if (is_mostly_new) others.add(value, -1);
-      const double of_value = others.surprise_of(value);
+      Crowd others = all;
+      others.add(value, -1);
+      double of_value = (is_mostly_new ? others : settled).surprise_of(value);
+      // Among regular callers, one that is always heavier is news only once.
+      if (recurring > 0) of_value /= sightings;
       const double so_far = of_value * sightings + of_repeat * (sightings - 1);
       if (so_far < kFibreSurprise) return;
       found_.fibres.push_back(
           {.anchor = anchor_of(kFibre, 0, equal[0]),
            .priority = static_cast<float>(so_far),
-           .surprise = static_cast<float>(of_value + (sightings > kBirth ? of_repeat : 0))});
+           .surprise = static_cast<float>(of_value + (sightings > kBirth ? of_repeat : 0)),
+           .earlier_surprise = static_cast<float>(of_repeat * (sightings - 1)),
+           .is_outlier =
+               others.fibres >= kLeastBirths && others.surprise_of(value) >= kFibreSurprise});
     });
     if (found_.fibres.size() > 4 * Candidates::kMostOfKind) found_.keep_best();
   }
@@ -179,6 +202,7 @@ class Judge {
 void Candidates::add(const Candidates& other) {
   bursts.insert(bursts.end(), other.bursts.begin(), other.bursts.end());
   fibres.insert(fibres.end(), other.fibres.begin(), other.fibres.end());
+  services.insert(services.end(), other.services.begin(), other.services.end());
 }
 
 void Candidates::keep_best() {
@@ -187,6 +211,9 @@ void Candidates::keep_best() {
                       [](const Candidate& it) { return std::pair(-it.priority, it.anchor); });
     if (list->size() > kMostOfKind) list->resize(kMostOfKind);
   }
+  if (services.size() <= kMostServices) return;
+  std::ranges::nth_element(services, services.begin() + kMostServices, std::greater());
+  services.resize(kMostServices);
 }
 
 Candidates judge(const Counts::Part& part, const PortShares& ports, Rates::Turn turn,

@@ -12,6 +12,10 @@ struct Candidates {
   std::vector<Candidate> bursts;
   std::vector<Candidate> fibres;
 
+  // The hosts and ports that have the most settled callers, and few new ones.
+  static constexpr size_t kMostServices = 8192;
+  std::vector<std::pair<uint32_t, Target>> services;
+
   void add(const Candidates& other);
   void keep_best();
 };

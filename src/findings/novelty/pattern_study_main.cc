@@ -66,8 +66,9 @@ struct Attack {
 std::vector<Attack> attacks_of(const generator::Stream& stream) {
   std::vector<Attack> attacks;
   for (const generator::Campaign& it : stream.campaigns()) {
-    const bool is_harmless = it.kind == generator::Kind::kService ||
-                             it.kind == generator::Kind::kPoller || !is_planted(it.kind);
+    using enum generator::Kind;
+    const bool is_harmless =
+        it.kind == kService || it.kind == kPoller || it.kind == kNovelty || !is_planted(it.kind);
     if (!is_harmless && it.first_bin + kDay >= stream.spec().hours) attacks.emplace_back(it);
   }
   return attacks;
@@ -89,10 +90,12 @@ void report(const generator::Stream& stream, const Detector::Result& listed, siz
       owner = it.name;
     }
     if (place++ >= printed) continue;
-    fmt::print("{:4} {:.3f} {:8.0f} nats, {} x {} x {} x {}, {} flows, by {} {}\n", place, score,
-               merits[index].surprise, block.label_count(0), block.label_count(1),
+    const auto first = [&](int mode) { return block.factors.at(mode).span.first; };
+    fmt::print("{:4} {:.3f} {:6.0f} nats, {} x {} x {} x {}, {} flows, anchor {}, {} {} {} {}\n",
+               place, score, merits[index].surprise, block.label_count(0), block.label_count(1),
                block.label_count(2), block.periods.size(), block.flows,
-               static_cast<int>(block.anchors.begin()->first.kind), owner);
+               static_cast<int>(block.anchors.begin()->first.kind), flows::format_address(first(0)),
+               flows::format_address(first(1)), first(2).low, owner);
   }
   std::map<std::string, std::string> places;
   for (const Attack& it : attacks)

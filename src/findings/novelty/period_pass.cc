@@ -58,6 +58,7 @@ class PeriodPass::Counter {
     bool is_left_out = true;
     bool has_excuses = false;
     bool is_followed = false;
+    bool is_new = true;  // It has no settled fibre so far.
   };
 
   void begin_source(tensor::Index index) {
@@ -79,6 +80,7 @@ class PeriodPass::Counter {
     if (source_.is_left_out) return;
     if (source_.has_excuses && terms_.known_good.covers(source_.key, fibre.host, {0, fibre.port}))
       return;
+    source_.is_new &= past.sightings != kSettled;
     const Target host = host_target_of(source_.key, fibre.host);
     if (past.sightings > kBirth && follow(fibre, host, past.age)) past.sightings = kSettled;
     const Target target = target_of(host, fibre.port, past.sightings, fibre.level);
@@ -111,6 +113,11 @@ class PeriodPass::Counter {
     const bool is_whole = overlap(range_, slice_of(source_.key)) == slice_of(source_.key);
     const size_t least = is_whole ? kLeastBirths : births_.size() > kManyBirths ? 2 : 1;
     for (const Target it : births_) ++births_by_port[PortShares::bucket_of(port_in(it))];
+    if (births_.size() >= least && is_whole && source_.is_new) {
+      std::erase_if(births_, [&](Target it) {
+        return terms_.services.contains(it & (kHostBits | kPortBits));
+      });
+    }
     if (births_.size() >= least) count_births(least);
     births_.clear();
   }

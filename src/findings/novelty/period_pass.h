@@ -24,6 +24,9 @@ class PeriodPass {
     // The bursts of earlier periods. Each claims its fibres again for as long as they are young.
     std::span<const std::pair<Anchor, Burst>> followed;
 
+    // A new host calls these as all others do, so that is no burst of its own.
+    const absl::flat_hash_set<Target>& services;
+
     // To save memory, only the sources whose hashes are at most this are counted.
     uint64_t last_source = UINT64_MAX;
   };

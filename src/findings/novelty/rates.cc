@@ -10,10 +10,11 @@ namespace {
 
 constexpr double kDispersion = 16;  // A rate varies by the inverse root of this.
 constexpr float kLeastExpected = 0.01F;
-constexpr float kBurstSurprise = 20;
+constexpr float kBurstSurprise = 12;
 constexpr float kCarriedSurprise = 5;  // Smaller bursts add up over the periods, from this on.
 constexpr float kCarriedShare = 0.9F;  // What is left of them after a period.
-constexpr float kRoutineShare = 0.97F;
+constexpr uint32_t kDayAges = (2U << FibreMemory::kTicks) - 1;
+constexpr uint32_t kYesterdayAges = 7U << FibreMemory::kYoungTicks;
 constexpr float kLearningRate = 0.25F;
 
 // Of two anchors with much the same births, the narrower gives the cleaner pattern.
@@ -43,30 +44,30 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn tu
                      std::vector<Candidate>& candidates) {
   const auto found = by_anchor_.find(anchor.digest());
   Rate rate = found != by_anchor_.end() ? found->second : Rate();
-  const auto since = [&](uint16_t tick) { return static_cast<uint16_t>(turn.tick - tick); };
-  const bool is_routine = rate.burst > 0 && since(rate.burst_tick) >= FibreMemory::kYoungTicks;
-  const float expected = std::max({rate.mean, prior, kLeastExpected, is_routine ? rate.burst : 0});
-  const float surprise = turn.judges ? burst_surprise(births, expected) : 0;
+  const uint32_t idle = turn.tick - std::exchange(rate.last_tick, turn.tick);
+  rate.burst_ages = idle <= FibreMemory::kTicks ? rate.burst_ages << idle & kDayAges : 0;
+  if (rate.burst_ages == 0) rate.burst = 0;
+  if (rate.carried > 0) rate.carried *= std::pow(kCarriedShare, idle);
+
   const auto count = static_cast<float>(births);
-  if (rate.carried > 0) rate.carried *= std::pow(kCarriedShare, since(rate.last_tick));
-  if (surprise < kCarriedSurprise) {
-    rate.mean += (count - rate.mean) * (rate.mean > 0 ? kLearningRate : 1);
-  } else {
+  const float usual = std::max({rate.mean, prior, kLeastExpected});
+  const float expected = std::max(usual, (rate.burst_ages & kYesterdayAges) != 0 ? rate.burst : 0);
+  const float surprise = turn.judges ? burst_surprise(births, expected) : 0;
+  // Chance gives many hosts a few new callers, so only a source's small bursts add up.
+  const float least = anchor.source != 0 ? kCarriedSurprise : kBurstSurprise;
+  if (surprise >= least) {
     if (rate.carried + surprise >= kBurstSurprise) {
       candidates.push_back({anchor, (count - expected) * narrowness(anchor.kind), expected,
-                            std::max(kCarriedSurprise, kBurstSurprise - rate.carried), surprise});
+                            std::max(least, kBurstSurprise - rate.carried), surprise});
     }
     rate.carried = std::min(2 * kBurstSurprise, rate.carried + surprise - kCarriedSurprise / 2);
-    if (rate.burst == 0) rate.burst_tick = turn.tick;
+  } else {
+    rate.mean += (count - rate.mean) * (rate.mean > 0 ? kLearningRate : 1);
+  }
+  if (surprise >= least || (expected > usual && burst_surprise(births, usual) >= least)) {
+    rate.burst_ages |= 1;
     rate.burst = std::max(rate.burst, count);
   }
-  // A routine that does not come again fades.
-  if (is_routine && since(rate.burst_tick) > FibreMemory::kTicks) {
-    rate.burst_tick = turn.tick - FibreMemory::kTicks;
-    rate.burst = std::max(count, rate.burst * kRoutineShare);
-    if (rate.burst < 2 * rate.mean) rate.burst = 0;
-  }
-  rate.last_tick = turn.tick;
   if (!turn.learns) return expected;
   if (found != by_anchor_.end()) {
     found->second = rate;
@@ -82,8 +83,7 @@ void Rates::forget_idle(uint32_t tick) {
   absl::erase_if(by_anchor_, [&](const auto& it) {
     const Rate& rate = it.second;
     const bool is_chance = rate.burst == 0 && rate.mean < kLeastBirths + 1;
-    return static_cast<uint16_t>(tick - rate.last_tick) >
-           (is_chance ? kTicksOfChance : FibreMemory::kTicks);
+    return tick - rate.last_tick > (is_chance ? kTicksOfChance : FibreMemory::kTicks);
   });
 }
 

@@ -22,7 +22,9 @@ struct Candidate {
   float expected = 0;
   float least_surprise = 0;  // Of the births that it has left after the others' claims.
 
-  float surprise = 0;  // Of a burst, or of each of the single fibres.
+  float surprise = 0;          // Of a burst, or of each of the single fibres.
+  float earlier_surprise = 0;  // Of such a fibre's earlier sightings.
+  bool is_outlier = false;     // It is far heavier than the rest of any burst, and so claims first.
 };
 
 // The share that each port has of all births, of late. Every worker has the same.
@@ -52,7 +54,7 @@ class Rates {
   };
 
   // Returns what was expected: the anchor's own rate, or `prior` if that is more. Adds a candidate
-  // if the births surprise. Such a burst becomes usual only after a day.
+  // if the births surprise. Such a burst is usual only at the same time of the next day.
   float observe(const Anchor& anchor, uint32_t births, float prior, Turn turn,
                 std::vector<Candidate>& candidates);
 
@@ -64,10 +66,10 @@ class Rates {
  private:
   struct Rate {
     float mean = 0;
-    float carried = 0;  // The surprise of recent periods that was too little by itself.
-    float burst = 0;    // The most births of its bursts, which began at `burst_tick`.
-    uint16_t burst_tick = 0;
-    uint16_t last_tick = 0;
+    float carried = 0;        // The surprise of recent periods that was too little by itself.
+    float burst = 0;          // The most births of its bursts in the last day,
+    uint32_t burst_ages = 0;  // and a bit for each of those, as of
+    uint32_t last_tick = 0;
   };
 
   absl::flat_hash_map<uint64_t, Rate> by_anchor_;

@@ -69,6 +69,7 @@ struct Block {
 
   bool empty() const { return periods.empty(); }
   uint64_t last_seen() const { return periods.rbegin()->first; }
+  bool has_burst() const { return anchors.begin()->first.kind != Anchor::Kind::kFibre; }
   uint64_t label_count(int mode) const;
 
   void add(const Block& other);
@@ -93,7 +94,6 @@ struct Pattern {
 struct Progress {
   std::map<uint64_t, uint64_t> closed;  // The cells that each period had when it was judged.
   uint64_t known_good = 0;              // A digest of the list that they were judged by.
-  uint64_t period_seconds = 0;
 
   uint64_t newest() const { return closed.empty() ? 0 : closed.rbegin()->first; }
 

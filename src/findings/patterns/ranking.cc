@@ -1,7 +1,9 @@
 #include "findings/patterns/ranking.h"
 
 #include <algorithm>
-#include <numeric>
+#include <bit>
+
+#include "flows/schema.h"
 
 namespace tidecp::patterns {
 namespace {
@@ -9,6 +11,9 @@ namespace {
 constexpr uint64_t kDayPeriods = 24;
 constexpr double kHalfScoreSurprise = 20;  // The first of a group has a score of a half with this,
 constexpr double kHalfScorePlace = 10;     // and so many before it in its group halve that.
+constexpr uint64_t kStayingCells = 5;      // For each fibre.
+constexpr uint64_t kStayingGroup = 15;
+constexpr double kStayedShare = 0.5;
 constexpr double kEarlierDayShare = 0.25;
 
 }  // namespace
@@ -16,6 +21,12 @@ constexpr double kEarlierDayShare = 0.25;
 Merit Merit::of(uint64_t id, const Block& whole, uint64_t newest, uint64_t period_seconds) {
   Merit merit{id, whole.periods.size() > 1};
   for (const Factor& factor : whole.factors) merit.group = 2 * merit.group + !factor.dominant();
+  // New hosts and services that have come to stay would otherwise lead half of the shapes.
+  const int wide_modes = std::popcount(merit.group % (1 << kLabelModes));
+  const bool stays = whole.has_burst() && !whole.factors[flows::kDst].dominant() &&
+                     whole.cells > kStayingCells * whole.fibres;
+  merit.has_stayed = wide_modes == kLabelModes || stays;
+  if (merit.has_stayed) merit.group = kStayingGroup;
   for (const auto& [start, activity] : whole.periods) merit.surprise += activity.surprise;
   merit.is_recent = whole.last_seen() + kDayPeriods * period_seconds > newest;
   return merit;
@@ -33,7 +44,8 @@ std::vector<Ranked> rank(std::span<const Merit> merits) {
     const Merit& merit = merits[it.index];
     const double turn = kHalfScorePlace / (kHalfScorePlace + places[merit.group]++);
     it.score = static_cast<float>(turn * merit.surprise / (merit.surprise + kHalfScoreSurprise) *
-                                  (merit.is_recent ? 1 : kEarlierDayShare));
+                                  (merit.is_recent ? 1 : kEarlierDayShare) *
+                                  (merit.has_stayed ? kStayedShare : 1));
   }
   std::ranges::stable_sort(ranked, std::greater(), &Ranked::score);
   return ranked;

@@ -11,7 +11,10 @@ namespace {
 
 using flows::kDst, flows::kPort, flows::kSrc;
 
-constexpr uint64_t kDayPeriods = 24;  // After so long a silence, a sighting begins a new pattern.
+constexpr uint64_t kDayPeriods = 24;
+
+// A burst goes on while this share of its fibres come again. Fewer would do so by chance.
+constexpr double kLeastEcho = 0.05;
 constexpr uint64_t kIds = 1'000'000'000'000;
 
 // Of a wide pattern it tries a fibre for each label, which may not be one that the pattern has.
@@ -20,17 +23,14 @@ bool is_excused(const Block& block, const findings::KnownGood& known_good) {
     const std::vector<Loading>& loadings = block.factors.at(mode).loadings;
     return loadings[i % loadings.size()].label;
   };
-  const bool are_calls = std::ranges::all_of(
-      block.anchors, [](const auto& it) { return it.first.kind == Anchor::Kind::kFibre; });
+  const bool is_call = !block.has_burst() || (block.factors[kDst].loadings.size() == 1 &&
+                                              block.factors[kPort].loadings.size() == 1);
   size_t most = 0;
   for (const Factor& factor : block.factors) most = std::max(most, factor.loadings.size());
   for (size_t i = 0; i < most; ++i) {
     const Key source = label(kSrc, i);
     const Key host = label(kDst, i);
     const Key port = label(kPort, i);
-    const bool is_call =
-        are_calls ||
-        block.factors[kDst].loadings.size() + block.factors[kPort].loadings.size() == 2;
     if (!known_good.hosts().contains(source) && !known_good.covers(source, host, port) &&
         !(is_call && known_good.excuses_call(source, host, port))) {
       return false;
@@ -41,7 +41,8 @@ bool is_excused(const Block& block, const findings::KnownGood& known_good) {
 
 }  // namespace
 
-Tracker::Tracker(Patterns listed) : listed_(std::move(listed)) {
+Tracker::Tracker(Patterns listed, uint64_t period_seconds)
+    : listed_(std::move(listed)), period_seconds_(period_seconds) {
   for (const Shared<Pattern>& it : listed_)
     tracked_.push_back({*it, it->whole(), it->closed.empty() ? 0 : it->closed.last_seen()});
 }
@@ -58,13 +59,12 @@ void Tracker::forget_from(uint64_t start) {
                 [&](const Tracked& it) { return it.whole.periods.begin()->first >= start; });
 }
 
-std::vector<std::pair<Anchor, Burst>> Tracker::bursts(uint64_t start,
-                                                      uint64_t period_seconds) const {
+std::vector<std::pair<Anchor, Burst>> Tracker::bursts(uint64_t start) const {
   std::vector<std::pair<Anchor, Burst>> found;
   for (const Tracked& it : tracked_) {
     for (const auto& [anchor, burst] : it.pattern.closed.anchors) {
       if (anchor.kind != Anchor::Kind::kFibre && burst.first < start &&
-          burst.last + kDayPeriods * period_seconds > start) {
+          burst.last + kDayPeriods * period_seconds_ > start) {
         found.emplace_back(anchor, burst);
       }
     }
@@ -74,31 +74,27 @@ std::vector<std::pair<Anchor, Burst>> Tracker::bursts(uint64_t start,
 }
 
 void Tracker::index() {
-  matcher_.emplace();
+  matcher_.emplace(period_seconds_);
   for (size_t i = 0; i < tracked_.size(); ++i)
     matcher_->add(i, tracked_[i].pattern.site, tracked_[i].whole);
 }
 
-void Tracker::add(std::vector<Sighting> sightings, bool is_closed, uint64_t period_seconds) {
+void Tracker::add(std::vector<Sighting> sightings, bool is_closed) {
   if (sightings.empty()) return;
   const uint64_t start = sightings.front().block.last_seen();
-  if (tracked_.size() > 4 * kMostPatterns) {
-    keep_best({.closed = {{start, 0}}, .period_seconds = period_seconds}, 2 * kMostPatterns,
-              SIZE_MAX);
-  }
+  if (tracked_.size() > 4 * kMostPatterns) keep_best(start, 2 * kMostPatterns, SIZE_MAX);
   if (!matcher_) index();
-  for (const auto& [site, block] : sightings) {
-    const auto joinable = [&](size_t number) {
-      const Block& whole = tracked_[number].whole;
-      const uint64_t last = whole.last_seen();
-      const bool is_near =
-          std::max(last, start) - std::min(last, start) <= (kDayPeriods + 1) * period_seconds;
-      return is_near ? &whole : nullptr;
-    };
-    const size_t number = matcher_->find(site, block, joinable).value_or(tracked_.size());
-    if (number == tracked_.size()) tracked_.push_back({.pattern = {.site = site}});
+  for (auto& [site, block, earlier_surprise] : sightings) {
+    const auto whole = [&](size_t number) { return &tracked_[number].whole; };
+    const size_t number = matcher_->find(site, block, whole).value_or(tracked_.size());
+    if (number == tracked_.size()) {
+      tracked_.push_back({.pattern = {.site = site}});
+      block.periods.begin()->second.surprise += earlier_surprise;
+    }
     Tracked& it = tracked_[number];
-    if (!it.whole.empty() && start <= it.complete_through && it.complete_through != 0) continue;
+    if (start <= it.complete_through && it.complete_through != 0) continue;
+    const bool is_echo = block.fibres == 0 && block.has_burst();
+    if (is_echo && block.cells < kLeastEcho * it.whole.fibres) continue;
     (is_closed ? it.pattern.closed : it.pattern.open).add(block);
     it.whole.add(block);
     matcher_->add(number, site, block);
@@ -106,11 +102,10 @@ void Tracker::add(std::vector<Sighting> sightings, bool is_closed, uint64_t peri
 }
 
 // Each site's shapes take turns by themselves, so that no site crowds out another's patterns.
-void Tracker::keep_best(const Progress& progress, size_t count, size_t bytes) {
+void Tracker::keep_best(uint64_t newest_closed, size_t count, size_t bytes) {
   std::vector<Merit> merits;
   for (const Tracked& it : tracked_) {
-    merits.push_back(
-        Merit::of(it.pattern.id, it.whole, progress.newest(), progress.period_seconds));
+    merits.push_back(Merit::of(it.pattern.id, it.whole, newest_closed, period_seconds_));
     merits.back().group |= it.pattern.site << 32;
   }
   std::vector<Tracked> kept;
@@ -129,7 +124,7 @@ void Tracker::give_ids() {
   std::set<uint64_t> used;
   for (const Tracked& it : tracked_) used.insert(it.pattern.id);
   std::vector<std::pair<uint64_t, Block>> vanished;
-  Matcher matcher;
+  Matcher matcher(period_seconds_);
   for (const Shared<Pattern>& it : listed_) {
     if (!used.insert(it->id).second) continue;
     vanished.emplace_back(it->id, it->whole());
@@ -154,15 +149,15 @@ void Tracker::give_ids() {
   }
 }
 
-Patterns Tracker::finish(const Progress& progress, const findings::KnownGood& known_good,
+Patterns Tracker::finish(uint64_t newest_closed, const findings::KnownGood& known_good,
                          Limits limits) && {
   std::erase_if(tracked_, [&](const Tracked& it) {
-    const uint64_t end = it.whole.last_seen() + progress.period_seconds;
+    const uint64_t end = it.whole.last_seen() + period_seconds_;
     return end <= limits.window_start ||
-           end + (kKeptPeriods - 1) * progress.period_seconds <= progress.newest() ||
+           end + (kKeptPeriods - 1) * period_seconds_ <= newest_closed ||
            is_excused(it.whole, known_good);
   });
-  keep_best(progress, kMostPatterns, limits.bytes);
+  keep_best(newest_closed, kMostPatterns, limits.bytes);
   give_ids();
   std::ranges::sort(tracked_, {}, [](const Tracked& it) { return it.pattern.id; });
   Patterns next;

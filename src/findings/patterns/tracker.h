@@ -9,13 +9,14 @@ namespace tidecp::patterns {
 struct Sighting {
   uint64_t site = 0;
   Block block;
+  float earlier_surprise = 0;  // Of the periods before it stood out. A new pattern gets that too.
 };
 
 // The root's part of one search: it joins sightings to the listed patterns, and makes the next
 // list. It keeps nothing between searches, so a failure loses nothing.
 class Tracker {
  public:
-  explicit Tracker(Patterns listed);
+  Tracker(Patterns listed, uint64_t period_seconds);
 
   // These take back what will be judged again: the open periods, or the patterns that began at
   // `start` or later. One that is found again gets its id back. Call them before add().
@@ -23,10 +24,10 @@ class Tracker {
   void forget_from(uint64_t start);
 
   // The anchors whose bursts' fibres may still be young in the period at `start`, newest first.
-  std::vector<std::pair<Anchor, Burst>> bursts(uint64_t start, uint64_t period_seconds) const;
+  std::vector<std::pair<Anchor, Burst>> bursts(uint64_t start) const;
 
   // They are of one period. Closed periods come in their order, and before the open ones.
-  void add(std::vector<Sighting> sightings, bool is_closed, uint64_t period_seconds);
+  void add(std::vector<Sighting> sightings, bool is_closed);
 
   struct Limits {
     uint64_t window_start = 0;
@@ -35,8 +36,7 @@ class Tracker {
 
   // The best patterns that are neither too old nor excused, ascending by id. One that has not
   // changed is the same object as before.
-  Patterns finish(const Progress& progress, const findings::KnownGood& known_good,
-                  Limits limits) &&;
+  Patterns finish(uint64_t newest_closed, const findings::KnownGood& known_good, Limits limits) &&;
 
   static constexpr size_t kMostPatterns = 2000;
   static constexpr uint64_t kKeptPeriods = 48;
@@ -49,10 +49,11 @@ class Tracker {
   };
 
   void index();
-  void keep_best(const Progress& progress, size_t count, size_t bytes);
+  void keep_best(uint64_t newest_closed, size_t count, size_t bytes);
   void give_ids();
 
   Patterns listed_;
+  uint64_t period_seconds_;
   std::vector<Tracked> tracked_;
   std::optional<Matcher> matcher_;  // Of `tracked_`.
 };
