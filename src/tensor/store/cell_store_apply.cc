@@ -8,14 +8,19 @@ namespace {
 
 constexpr size_t kChunkEntries = 16384;
 constexpr size_t kChunksAhead = 2;
+
+// A tile works on so many entries at a time, or up to twice as many. Each takes 150 bytes then.
+constexpr size_t kPartEntries = 32768;
 constexpr double kCacheExcess = 1.25;
 
-// Finds the tiles of positions, mostly by their leading bits alone.
-class TileFinder {
+// Divides a round's entries into *parts*: by their tiles, and in a large round by their sources too.
+// The parts of a tile have adjacent numbers.
+class PartFinder {
  public:
   // It borrows the tiles, and will be asked for so many positions.
-  TileFinder(std::span<const Tile> tiles, size_t positions)
+  PartFinder(std::span<const Tile> tiles, size_t positions)
       : tiles_(tiles),
+        parts_of_tile_(std::bit_floor(positions / kPartEntries / (tiles.size() + 1) | 1)),
         shift_(64 - std::clamp<int>(std::bit_width(positions / 16), 1, kMostBits)),
         by_prefix_(size_t{1} << (64 - shift_), kSeveral) {
     const Position rest = (Position{1} << shift_) - 1;
@@ -27,7 +32,8 @@ class TileFinder {
     }
   }
 
-  size_t size() const { return tiles_.size(); }
+  size_t size() const { return tiles_.size() * parts_of_tile_; }
+  size_t first_of(size_t tile) const { return tile * parts_of_tile_; }
 
   // Throws as tile_at() does.
   Buffer<uint32_t> find(std::span<const Position> positions) const {
@@ -40,6 +46,8 @@ class TileFinder {
       count += (numbers[i] = by_prefix_[positions[i] >> shift]) == kSeveral;
     }
     for (const uint32_t i : slice(unsure, 0, count)) numbers[i] = tile_at(tiles_, positions[i]);
+    for (size_t i = 0; i < numbers.size() && parts_of_tile_ > 1; ++i)
+      numbers[i] = first_of(numbers[i]) + (positions[i] >> 32 & (parts_of_tile_ - 1));
     return numbers;
   }
 
@@ -48,6 +56,7 @@ class TileFinder {
   static constexpr uint32_t kSeveral = UINT32_MAX;  // No one tile has all positions of the prefix.
 
   const std::span<const Tile> tiles_;
+  const size_t parts_of_tile_;
   const int shift_;
   std::vector<uint32_t> by_prefix_;
 };
@@ -58,7 +67,7 @@ struct Chunk {
   size_t first;
   size_t size;
 
-  // The entries by tile. The columns below are in this order.
+  // The entries by part. The columns below are in this order.
   std::optional<Groups> order;
   std::array<Buffer<Index>, kMaxModes> indexes;
   Buffer<uint64_t> names;
@@ -73,14 +82,14 @@ struct Chunk {
 
   KeySpan keys(int mode) const { return batch->keys[mode].all().slice(first, size); }
 
-  void locate(const TileFinder& tiles, Atom atom,
+  void locate(const PartFinder& parts, Atom atom,
               std::span<const std::shared_ptr<Dictionary>> dictionaries);
   void note_absent(int mode);
   void add_absent(int mode, Dictionary& dictionary);
 
-  void prefetch(size_t tile, int modes) const {
+  void prefetch(size_t part, int modes) const {
     const auto fetch = [&]<class T>(const Buffer<T>& column) {
-      for (size_t i = order->start(tile); i < order->start(tile + 1); i += 64 / sizeof(T)) {
+      for (size_t i = order->start(part); i < order->start(part + 1); i += 64 / sizeof(T)) {
         __builtin_prefetch(&column[i]);
       }
     };
@@ -90,7 +99,7 @@ struct Chunk {
   }
 };
 
-void Chunk::locate(const TileFinder& tiles, Atom atom,
+void Chunk::locate(const PartFinder& parts, Atom atom,
                    std::span<const std::shared_ptr<Dictionary>> dictionaries) {
   const auto in_order = [&]<class T>(const T* column, Buffer<T>& out) {
     out.resize(size);
@@ -101,7 +110,7 @@ void Chunk::locate(const TileFinder& tiles, Atom atom,
   Buffer<uint64_t> hashes(size);
   std::ranges::copy(sums, hashes.begin());
   batch->complete_positions(atom, first, hashes);
-  order.emplace(tiles.find(hashes), tiles.size());
+  order.emplace(parts.find(hashes), parts.size());
   for (int mode = 1; mode < batch->modes(); ++mode) {
     keys(mode).hash(mode, hashes.data());
     std::ranges::transform(sums, hashes, sums.begin(), std::plus());
@@ -150,19 +159,19 @@ std::vector<Chunk> chunks_of(std::span<const PackedEntries> batches, int modes) 
   return chunks;
 }
 
-// Fills the table with a tile's entries in the order given, and returns their names.
-Buffer<uint64_t> collect(std::span<const Chunk> chunks, size_t tile, Table& table) {
+// Fills the table with a part's entries in the order given, and returns their names.
+Buffer<uint64_t> collect(std::span<const Chunk> chunks, size_t part, Table& table) {
   size_t rows = 0;
-  for (const Chunk& chunk : chunks) rows += (*chunk.order)[tile].size();
+  for (const Chunk& chunk : chunks) rows += (*chunk.order)[part].size();
   table.resize(rows);
   std::ranges::fill(table.before, 0);
   Buffer<uint64_t> names(rows);
   size_t row = 0;
   for (const Chunk& chunk : chunks) {
-    if (&chunk + kChunksAhead <= &chunks.back()) (&chunk)[kChunksAhead].prefetch(tile, table.modes);
-    const size_t size = (*chunk.order)[tile].size();
+    if (&chunk + kChunksAhead <= &chunks.back()) (&chunk)[kChunksAhead].prefetch(part, table.modes);
+    const size_t size = (*chunk.order)[part].size();
     const auto copy = [&](const auto& from, auto& to) {
-      std::copy_n(from.begin() + chunk.order->start(tile), size, to.begin() + row);
+      std::copy_n(from.begin() + chunk.order->start(part), size, to.begin() + row);
     };
     for (int mode = 0; mode < table.modes; ++mode) copy(chunk.indexes[mode], table.index[mode]);
     copy(chunk.counts, table.after);
@@ -189,7 +198,7 @@ Cells CellStore::apply(std::span<const PackedEntries> batches, Stamp stamp) {
   for (const Chunk& chunk : chunks) entries += chunk.size;
   if (entries > 0 && tiles_.empty()) throw Error(Code::kInvalid, "there is no tile here");
 
-  const TileFinder finder(tiles_, entries);
+  const PartFinder finder(tiles_, entries);
   parallel_if_large(entries, chunks.size(), [&](size_t i, int /*slot*/) {
     chunks[i].locate(finder, atom_, dictionaries_);
   });
@@ -206,16 +215,24 @@ Cells CellStore::apply(std::span<const PackedEntries> batches, Stamp stamp) {
   const bool has_too_much = cached_bytes() > kCacheExcess * cache_bytes_;
   parallel_if_large(entries, tiles.size(), [&](size_t i, int /*slot*/) {
     Tile& tile = tiles[i];
-    Table table(modes());
-    const Buffer<uint64_t> names = collect(chunks, i, table);
-    tile.arriving *= arrival_decay(table.size() > 0);
-    tile.note_arrivals(table.size(), [&](uint64_t random) {
-      return position_of(table.cell(random % table.size()), labels, atom_);
-    });
-    const size_t cache_bytes = cache_bytes_ * std::min(1.0, tile.arriving / all_arriving);
+    const size_t first = finder.first_of(i);
+    const size_t end = finder.first_of(i + 1);
+    size_t arrived = 0;
+    for (const Chunk& it : chunks) arrived += it.order->start(end) - it.order->start(first);
+    tile.arriving *= arrival_decay(arrived > 0);
+    const size_t cache_bytes =
+        cache_bytes_ * std::min(1.0, (tile.arriving + arrived) / all_arriving);
     if (has_too_much && tile.counts.bytes() > cache_bytes) tile.counts.drop();
     const Run::Kind kind{modes(), values_, Run::Role::kYoung, stamp};
-    changes[i] = tile.change(Tile::Change::kAdd, table, names, kind, labels, cache_bytes);
+    Table table(modes());
+    for (size_t part = first; part < end; ++part) {
+      const Buffer<uint64_t> names = collect(chunks, part, table);
+      tile.note_arrivals(table.size(), [&](uint64_t random) {
+        return position_of(table.cell(random % table.size()), labels, atom_);
+      });
+      std::ranges::move(tile.change(Tile::Change::kAdd, table, names, kind, labels, cache_bytes),
+                        std::back_inserter(changes[i]));
+    }
   });
   tiles_ = std::move(tiles);
   Runs all;
