@@ -65,7 +65,7 @@ double median_of(std::span<const Beat> beats) {
 }
 
 double tolerance_of(double level, bool is_unbroken) {
-  return kPolicy.steady_tolerance * level + (level >= 4 || is_unbroken ? 1 : 0);
+  return kPolicy.steady_tolerance * level + only_if(level >= 4 || is_unbroken, 1);
 }
 
 // Nothing if the counts keep no pace, with however few flows.
@@ -162,13 +162,15 @@ std::optional<Timer> timer_of_one_pace(std::span<const Beat> beats, uint64_t bin
 std::span<const Beat> first_stretch(std::span<const Beat> beats, uint64_t bin_seconds,
                                     double tolerance) {
   const auto gap_before = [&](size_t i) {
-    return static_cast<double>(beats[i].bin - beats[i - 1].bin);
+    return static_cast<int64_t>(beats[i].bin - beats[i - 1].bin);
   };
   size_t size = 1;
   for (double flows = beats.front().flows; size < beats.size(); flows += beats[size++].flows) {
-    const double level = flows / size;
-    if (std::abs(beats[size].flows - level) > tolerance * level + (level >= 2 ? 1 : 0)) break;
-    if (level < kPolicy.polls_in_bin && std::abs(gap_before(size) - gap_before(1)) > bin_seconds)
+    const double level = flows / static_cast<int>(size);
+    const bool departs =
+        std::abs(beats[size].flows - level) > tolerance * level + only_if(level >= 2, 1);
+    if (departs || (std::cmp_greater(std::abs(gap_before(size) - gap_before(1)), bin_seconds) &&
+                    level < kPolicy.polls_in_bin))
       break;
   }
   return beats.first(size);

@@ -30,20 +30,17 @@ struct Timer {
 // unset.
 std::optional<Timer> timer_of(std::span<const Beat> beats, uint64_t bin_seconds);
 
-// Most fibres are too slight for a look at their counts. A period skips two bins. It takes no
-// branch.
-inline bool may_be_timer(const Fibre& fibre, uint64_t bin_seconds) {
-  static_assert((kPolicy.periodic_bins - 1) * (kPolicy.least_period - 1) >= 2);
-  const size_t bins = fibre.beats.size();
-  const uint64_t span = fibre.beats.back().bin - fibre.beats.front().bin;
-  const int may_have_period = int{bins >= kPolicy.periodic_bins} & int{span > bins * bin_seconds};
-  const int is_long = int{bins >= kPolicy.unbroken_bins};
-  return (int{bins >= kPolicy.steady_bins} &
-          (int{fibre.flows >= kPolicy.steady_flows} | is_long | may_have_period)) != 0;
-}
-
+// The same, but most fibres are too slight for a look at their counts. A period skips two bins.
 inline std::optional<Timer> timer_of(const Fibre& fibre, uint64_t bin_seconds) {
-  return may_be_timer(fibre, bin_seconds) ? timer_of(fibre.beats, bin_seconds) : std::nullopt;
+  static_assert((kPolicy.periodic_bins - 1) * (kPolicy.least_period - 1) >= 2);
+  const std::span beats = fibre.beats;
+  if (beats.size() < kPolicy.steady_bins) return std::nullopt;
+  const bool may_have_period = beats.size() >= kPolicy.periodic_bins &&
+                               beats.back().bin - beats.front().bin > beats.size() * bin_seconds;
+  if (fibre.flows < kPolicy.steady_flows && beats.size() < kPolicy.unbroken_bins &&
+      !may_have_period)
+    return std::nullopt;
+  return timer_of(beats, bin_seconds);
 }
 
 // The evidence in each bin of counts that have this level and variance. It is negative if they vary

@@ -30,38 +30,43 @@ bool CallerCounter::is_hopeless(const Fibre& fibre) const {
 
 // Threads that race may lose a stranger, which is much cheaper than to prevent it. Nor do they all
 // keep writing to the counts of popular hosts: those need no more one-off callers.
-inline void CallerCounter::count_stranger(const Fibre& fibre, bool counts, uint16_t& elsewhere) {
+void CallerCounter::count_strangers(std::span<const Fibre> fibres, std::span<uint32_t> places) {
   constexpr uint16_t kEnoughOneOffs = 1024;
-  uint16_t& own = hosts_[fibre.host].hopeless;
-  const uint16_t before = std::atomic_ref(own).load(memory_order_relaxed);
-  const int has_room = int{before < (fibre.beats.size() > 1 ? UINT16_MAX : kEnoughOneOffs)};
-  const int is_due = int{counts} & has_room & int{is_hopeless(fibre)};
-  std::atomic_ref(*(__builtin_unpredictable(is_due != 0) ? &own : &elsewhere))
-      .store(before + 1, memory_order_relaxed);
+  Host* const hosts = hosts_.data();
+  const auto count_at = [&](uint32_t i) { return std::atomic_ref(hosts[fibres[i].host].hopeless); };
+  size_t size = 0;
+  for (const uint32_t i : places) {
+    const uint16_t most = fibres[i].beats.size() > 1 ? UINT16_MAX : kEnoughOneOffs;
+    places[size] = i;
+    size += int{count_at(i).load(memory_order_relaxed) < most} & int{is_hopeless(fibres[i])};
+  }
+  for (const uint32_t i : places.first(size)) {
+    const int count = count_at(i).load(memory_order_relaxed);
+    count_at(i).store(std::min(count + 1, UINT16_MAX), memory_order_relaxed);
+  }
 }
 
+// Chance decides each test of a fibre, so the loops list those that pass, and take no branch.
 std::span<const Neighbourhood> CallerCounter::Intake::add(const Bundle& bundle) {
-  constexpr size_t kFibresAhead = 16;
   const std::span fibres = bundle.fibres;
   const Host* const hosts = counter_.hosts_.data();
   const uint64_t bin_seconds = counter_.bin_seconds_;
   near_.resize(fibres.size());
-  paced_.resize(fibres.size());
-  size_t paced = 0;
-  uint16_t elsewhere = 0;
+  for (size_t i = 0; i < fibres.size(); ++i) near_[i] = hosts[fibres[i].host].near;
+  places_.resize(2 * fibres.size());
+  uint32_t* const paced = places_.data();
+  uint32_t* const strangers = paced + fibres.size();
+  size_t paced_count = 0;
   for (uint32_t i = 0; i < fibres.size(); ++i) {
-    __builtin_prefetch(&hosts[fibres[std::min(i + kFibresAhead, fibres.size() - 1)].host]);
-    const bool may_be_steady = may_be_timer(fibres[i], bin_seconds);
-    near_[i] = hosts[fibres[i].host].near;
-    paced_[paced] = i;
-    paced += int{may_be_steady};
-    counter_.count_stranger(fibres[i], !may_be_steady && !is_recount_, elsewhere);
+    paced[paced_count] = strangers[i - paced_count] = i;
+    paced_count += int{fibres[i].beats.size() >= kPolicy.steady_bins};
   }
-  for (const uint32_t i : std::span(paced_).first(paced)) {
+  size_t stranger_count = fibres.size() - paced_count;
+  for (const uint32_t i : std::span(paced, paced_count)) {
     const Fibre& fibre = fibres[i];
-    const std::optional<Timer> timer = timer_of(fibre.beats, bin_seconds);
+    const std::optional<Timer> timer = timer_of(fibre, bin_seconds);
     if (!timer) {
-      counter_.count_stranger(fibre, !is_recount_, elsewhere);
+      strangers[stranger_count++] = i;
       continue;
     }
     ++steady_[fibre.host];
@@ -71,6 +76,7 @@ std::span<const Neighbourhood> CallerCounter::Intake::add(const Bundle& bundle) 
           *caller_of(bundle, fibre, reader_.terms, 0));
     }
   }
+  if (!is_recount_) counter_.count_strangers(fibres, {strangers, stranger_count});
   if (site_of(bundle.source) == 0) return near_;
   for (const Fibre& fibre : fibres) {
     const std::atomic_ref word(counter_.shared_.words[fibre.host / 32]);

@@ -36,7 +36,7 @@ class CallerCounter {
     absl::flat_hash_map<tensor::Index, uint32_t> steady_;
     ByHost<Flocks> sure_;
     tensor::Buffer<Neighbourhood> near_;
-    tensor::Buffer<uint32_t> paced_;  // The fibres that may be steady.
+    tensor::Buffer<uint32_t> places_;  // Of some of the fibres.
   };
 
   // Call it before all else in a survey. It forgets all if the labels have other indexes.
@@ -80,7 +80,7 @@ class CallerCounter {
   };
   static_assert(sizeof(Host) == sizeof(uint32_t));
 
-  void count_stranger(const Fibre& fibre, bool counts, uint16_t& elsewhere);
+  void count_strangers(std::span<const Fibre> fibres, std::span<uint32_t> places);
   void forget(const Networks& sources, Flocks& flocks);
 
   tensor::Labels destinations_;

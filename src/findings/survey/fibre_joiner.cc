@@ -111,8 +111,8 @@ std::span<const Fibre> FibreJoiner::join(const Cells& cells) {
   uint32_t* const listed = listed_.data();
   size_t count = 0;
   std::fill_n(tally, size, 0);
+  for (uint32_t i = 0; i < size; ++i) ++tally[first_of[i]];
   for (uint32_t i = 0; i < size; ++i) {
-    ++tally[first_of[i]];
     listed[count] = i;
     count += first_of[i] == i;
   }
@@ -122,20 +122,24 @@ std::span<const Fibre> FibreJoiner::join(const Cells& cells) {
   for (uint32_t i = 0; i < count; ++i) {
     const auto host = static_cast<tensor::Index>(keys[listed[i]] >> 32);
     const auto port = static_cast<tensor::Index>(keys[listed[i]]);
-    if (by_host_ != nullptr) __builtin_prefetch(by_host_ + host, 0, 2);
     has_unsure |= unsure_ports_.contains(port);
     fibres[i] = {host, port, {next, 0}};
     next += std::exchange(tally[listed[i]], i);
   }
 
-  const auto own = [&](const Beat* it) { return &beats_[it - beats_.data()]; };
+  const auto own = [all = beats_.data()](const Beat* it) { return all + (it - all); };
+  const uint32_t* const by_host = by_host_;
   size_t untidy = 0;
   for (size_t i = 0; i < size; ++i) {
     const Beat beat = cells.beats[i];
-    Fibre& fibre = fibres[listed[untidy] = tally[first_of[i]]];
+    if (by_host != nullptr) __builtin_prefetch(by_host + (keys[i] >> 32), 0, 2);
+    const uint32_t place = tally[first_of[i]];
+    Fibre& fibre = fibres[place];
     const size_t earlier = fibre.beats.size();
     Beat* const end = own(fibre.beats.data() + earlier);
-    untidy += (int{earlier > 0} & int{end[-1].bin >= beat.bin}) | int{beat.flows == 0};
+    const uint64_t least_bin = (end[-1].bin + 1) & -uint64_t{earlier > 0};
+    if (beat.bin < least_bin || beat.flows == 0) [[unlikely]]
+      listed[untidy++] = place;
     *end = beat;
     fibre.beats = {fibre.beats.data(), earlier + 1};
     fibre.flows += beat.flows;

@@ -137,13 +137,16 @@ void Nomination::add(const Nomination& other) {
 
 void add_addresses(const Bundle& bundle, const BusyHosts& busy, const Terms& terms,
                    Addresses& addresses) {
-  std::vector<const Fibre*> chosen;
+  std::vector<const Fibre*> chosen(bundle.fibres.size());
   absl::flat_hash_map<tensor::Index, uint64_t> ports;
+  size_t size = 0;
   for (const Fibre& it : bundle.fibres) {
-    if (!may_be_address(bundle, it, busy)) continue;
-    chosen.push_back(&it);
-    ++ports[it.host];
+    chosen[size] = &it;
+    size += int{may_be_moving(it.beats.size(), it.flows)};
   }
+  chosen.resize(size);
+  std::erase_if(chosen, [&](const Fibre* it) { return !may_be_address(bundle, *it, busy); });
+  for (const Fibre* it : chosen) ++ports[it->host];
   const size_t before = addresses.all.size();
   for (const Fibre* it : chosen) {
     if (ports[it->host] <= kPolicy.most_fibres_of_address &&
