@@ -15,6 +15,9 @@ using tensor::PackedEntries;
 // Each stripe costs its reader a few dozen messages, however small it is.
 constexpr uint64_t kStripeOverheadEntries = 500;
 
+// For each worker. A round that updates no model gains nothing by more, and an entry takes 70 bytes.
+constexpr uint64_t kMostEntriesInLoadRound = 2'000'000;
+
 // Small batches go together, so that each seat's part of them is worth encoding.
 std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batches, size_t seats) {
   const size_t enough_bytes = std::max<size_t>(128 << 10, seats * (8 << 10));
@@ -119,9 +122,12 @@ uint64_t reading_cost(const ledger::Stripe& stripe) {
   return stripe.entries + kStripeOverheadEntries;
 }
 
-StripeNumber round_end(const Attempt& attempt, StripeNumber after, StripeNumber limit) {
+StripeNumber round_end(const Attempt& attempt, StripeNumber after, bool is_load) {
+  const uint64_t most =
+      std::min(attempt.version_entries(),
+               is_load ? kMostEntriesInLoadRound * attempt.workers->size() : UINT64_MAX);
   // The slack keeps the end of a full admission from becoming a round of its own.
-  for (uint64_t held = 0; after < limit && held < attempt.version_entries() * 9 / 8;) {
+  for (uint64_t held = 0; after < attempt.state().catalog.last() && held < most * 9 / 8;) {
     held += reading_cost(attempt.state().catalog.stripe(++after));
   }
   return after;

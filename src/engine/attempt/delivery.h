@@ -20,9 +20,9 @@ inline auto owners_within(std::span<const Range> ranges, const partition::Placem
 // What it takes to read and route a stripe, in entries.
 uint64_t reading_cost(const ledger::Stripe& stripe);
 
-// The last stripe, up to `limit`, that fits into one round after `after`. Needs the lock.
+// The last admitted stripe that fits into one round after `after`. Needs the lock.
 ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,
-                               ledger::StripeNumber limit) LOCKED;
+                               bool is_load) LOCKED;
 
 struct Delivery {
   std::vector<tensor::PackedEntries> entries;

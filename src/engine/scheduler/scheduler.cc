@@ -80,7 +80,7 @@ void Scheduler::plan_step(Plan& plan, Step& step) {
   const Precedence& rules = plan.rules;
   for (JobKind* kind : kinds_) kind->plan(plan);
   if (rules.may_round())
-    step.through = plan.through = round_end(attempt_, plan.through, plan.state().catalog.last());
+    step.through = plan.through = round_end(attempt_, plan.through, pace_.puts_off_model());
   for (JobKind* kind : kinds_) kind->plan_with_round(plan);
 
   const bool is_cells_only =

@@ -332,6 +332,27 @@ TEST(CellStore, StaysSmallAndFreesWhatExpires) {
   EXPECT_EQ(last.merged().pieces() * 2, last.pieces());
 }
 
+// A run takes many times its size while it is made.
+TEST(CellStore, AppliesALargeRoundInSmallPartsThatShareNoCell) {
+  std::mt19937_64 random(1);
+  Entries entries(3);
+  std::set<uint64_t> cells;
+  for (int i = 0; i < 1'000'000; ++i) {
+    const uint64_t cell = *cells.insert(random() % (1 << 20)).first;
+    entries.append({{0, cell >> 8}, {0, cell & 255}, {0, 0}}, 1);
+  }
+  for (const double cache_bytes : {0.0, 1e9}) {
+    CellStore store(3, Values::kCount);
+    store.recut(even_ranges(3));
+    store.set_cache_bytes(cache_bytes);
+    const Cells changes = store.apply(entries);
+    for (const RunPointer& run : changes.runs()) EXPECT_LT(run->size(), 100'000);
+    EXPECT_EQ(changes.pieces(), cells.size());
+    EXPECT_EQ(store.nonzeros(), cells.size());
+    EXPECT_EQ(store.cells().digest(), entries.digest());
+  }
+}
+
 TEST(CellStore, MergesALargeBinInSegmentsWhileCellsChange) {
   constexpr size_t kBudget = 100'000;
   std::mt19937_64 random(1);
