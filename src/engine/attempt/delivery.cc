@@ -15,7 +15,8 @@ using tensor::PackedEntries;
 // Each stripe costs its reader a few dozen messages, however small it is.
 constexpr uint64_t kStripeOverheadEntries = 500;
 
-// For each worker. A round that updates no model gains nothing by more, and an entry takes 70 bytes.
+// For each worker. A round that updates no model gains nothing by more, and an entry takes 70
+// bytes.
 constexpr uint64_t kMostEntriesInLoadRound = 2'000'000;
 
 // Small batches go together, so that each seat's part of them is worth encoding.

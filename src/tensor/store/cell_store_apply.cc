@@ -13,8 +13,8 @@ constexpr size_t kChunksAhead = 2;
 constexpr size_t kPartEntries = 32768;
 constexpr double kCacheExcess = 1.25;
 
-// Divides a round's entries into *parts*: by their tiles, and in a large round by their sources too.
-// The parts of a tile have adjacent numbers.
+// Divides a round's entries into *parts*: by their tiles, and in a large round by their sources
+// too. The parts of a tile have adjacent numbers.
 class PartFinder {
  public:
   // It borrows the tiles, and will be asked for so many positions.
