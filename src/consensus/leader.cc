@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxUncommittedBytes = 16 << 20;
 constexpr size_t kMaxReads = 8 * kMaxNodes;
-constexpr Duration kSharedReadGap = 7ms;
+constexpr Duration kPromptEcho = 7ms;
 constexpr int kPatiencesToSeat = 4;
 constexpr size_t kMaxSnapshotsInFlight = 4;
 constexpr double kSlowestSnapshotBytesPerSecond = 1e6;
@@ -191,8 +191,9 @@ Time Leader::wake_at() const {
   if (!awaits_prompt && !read_needs_beat()) return due;
   // A beat is a message to and from a quorum. So while several nodes have readers, they share
   // beats.
-  const bool rests = awaits_prompt || readers_alternated_at_ + kSharedReadGap >= beat_at_;
-  return std::min(due, beat_at_ + std::max(timing_.read_gap, rests ? kSharedReadGap : 0s));
+  const bool is_shared = readers_alternated_at_ + timing_.shared_read_gap >= beat_at_;
+  const Duration rest = is_shared ? timing_.shared_read_gap : awaits_prompt ? kPromptEcho : 0s;
+  return std::min(due, beat_at_ + std::max(timing_.read_gap, rest));
 }
 
 bool Leader::read_needs_beat() const { return wanted_beat_ > beat_ && confirmed_beat_ == beat_; }

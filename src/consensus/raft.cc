@@ -26,8 +26,8 @@ Raft::Raft(NodeId self, BootId boot, const Write& stored, Members founders, Time
   const Log& log = replica_.log;
   replica_.commit = std::clamp(stored.update.commit, log.base().index, log.last().index);
   durable_commit_ = replica_.commit;
-  // Long enough for a node that started a second later to stand, and so be heard.
-  replica_.listen_until = now + 3 * replica_.timing().timeout;
+  // Long enough for a node that started two seconds later to stand, and so be heard.
+  replica_.listen_until = now + 1s + 3 * replica_.timing().timeout;
   postpone_election();
 }
 

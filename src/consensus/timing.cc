@@ -19,6 +19,7 @@ Timing::Timing(size_t nodes) : nodes(nodes) {
   spread = seconds(0.5, 2) + from_seconds(8 * std::pow(std::min(1.0, extra / 250.0), 2));
   patience = seconds(8, 20);
   read_gap = std::min<Duration>(250us * static_cast<int64_t>(extra), 100ms);
+  shared_read_gap = std::min<Duration>(from_seconds(0.006 * std::sqrt(nodes)), 100ms);
   step_gap = 4us * static_cast<int64_t>(extra);
 }
 

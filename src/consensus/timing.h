@@ -37,6 +37,7 @@ struct Timing {
   Duration spread;
   Duration patience;  // How much longer a candidate that nobody opposes waits for slow disks.
   Duration read_gap;  // The least time between heartbeats sent for the sake of barriers.
+  Duration shared_read_gap;  // The same while several nodes ask for barriers.
   Duration step_gap;  // The least time between a leader's steps, each of which visits every peer.
 };
 

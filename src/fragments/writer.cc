@@ -17,10 +17,10 @@ constexpr size_t kMaxQueuedBytesForLaggards = size_t{256} << 20;  // If all node
 // A smaller fragment is mostly headers, and only makes readers ask more nodes.
 constexpr uint64_t kLeastFragmentBytes = 128;
 
-// Up to this size a fragment's cost is its message, so in a large cluster it goes by a hub. But not
-// for a while after a write that was left wanting, since hubs may be down.
-constexpr uint64_t kMostPooledBytes = 4096;
-constexpr Duration kDirectFor = 10s;
+// In a sparse cluster a stripe's fragments go by hubs. After a write that was left wanting they go
+// by relays for a while, since hubs may be down, and directly only if that found no majority: it
+// takes a connection to every node and back.
+constexpr Duration kOtherRouteFor = 10s;
 
 constexpr double kSlowestBytesPerSecond = 4e6;
 
@@ -140,6 +140,12 @@ Receipt Writer::plan(const Targets& targets, Patience patience) const {
   return receipt;
 }
 
+net::Route Writer::route_of_stripes() const {
+  const Time now = rpc_.env().now();
+  if (now < avoids_relays_until_) return net::Route::kDirect;
+  return now < avoids_hubs_until_ ? net::Route::kByRelay : net::Route::kByHub;
+}
+
 template <Patience kPatience>
 void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
   const std::vector<NodeId> nodes = receipt.holders.list();
@@ -168,21 +174,21 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
     puts.push_back({target.node, {target.boot, std::move(records[target.node])}});
   }
   net::Calls<Put<kPatience>> calls(rpc_);
-  const bool by_hubs = kPatience == Patience::kQuick && rpc_.env().now() >= direct_until_ &&
-                       part.bytes <= kMostPooledBytes * receipt.k;
+  const net::Route route =
+      kPatience == Patience::kQuick ? route_of_stripes() : net::kUsualRoute<Put<kPatience>>;
   if (targets.await_wave) {
     add_in_waves(rpc_.self(), calls, std::move(puts), (part.bytes + 1.0) / receipt.k,
                  targets.await_wave);
   } else {
-    calls.add_all(std::move(puts), by_hubs ? net::Route::kByHub : net::kUsualRoute<Put<kPatience>>);
+    calls.add_all(std::move(puts), route);
   }
   const Duration transfer = from_seconds(static_cast<double>(coded_bytes) / kSlowestBytesPerSecond);
   receipt.holders =
-      collect(calls, targets, receipt, majority_timeout(kPatience, nodes.size()) + transfer);
+      collect(calls, route, targets, receipt, majority_timeout(kPatience, nodes.size()) + transfer);
 }
 
 template <Patience kPatience>
-NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, const Targets& targets,
+NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, net::Route route, const Targets& targets,
                         const Receipt& sent, Duration timeout) {
   Env& env = rpc_.env();
   const Time start = env.now();
@@ -218,7 +224,8 @@ NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, const Targets& target
     if (done) deadline = std::min(deadline, now + (now - start) / 4);
   }
 
-  if (!done) direct_until_ = env.now() + kDirectFor;
+  if (!done) avoids_hubs_until_ = env.now() + kOtherRouteFor;
+  if (!majority && route != net::Route::kByHub) avoids_relays_until_ = avoids_hubs_until_;
   if (!majority) {
     const bool full = is_majority(synced_or_full, targets);
     throw Error(full ? Code::kFull : Code::kUnavailable, "only {} of {} nodes {}",

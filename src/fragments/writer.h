@@ -37,17 +37,20 @@ class Writer {
   // A receipt with no id yet, whose holders are all the nodes worth sending to.
   Receipt plan(const Targets& targets, Patience patience) const;
 
+  net::Route route_of_stripes() const;
+
   // Narrows the receipt's holders to those that synced the part. Throws without a majority.
   template <Patience kPatience>
   void send(const Targets& targets, const Part& part, Receipt& receipt);
 
   template <Patience kPatience>
-  NodeSet collect(net::Calls<Put<kPatience>>& calls, const Targets& targets, const Receipt& sent,
-                  Duration timeout);
+  NodeSet collect(net::Calls<Put<kPatience>>& calls, net::Route route, const Targets& targets,
+                  const Receipt& sent, Duration timeout);
 
   net::Rpc& rpc_;
   Laggards laggards_;
-  Time direct_until_;
+  Time avoids_hubs_until_;
+  Time avoids_relays_until_;
 };
 
 }  // namespace tidecp::fragments

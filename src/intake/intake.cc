@@ -22,7 +22,7 @@ constexpr size_t kQueueBatches = 4096;
 // cluster is too large for all nodes to be connected.
 constexpr size_t kMostDeposits = 256;      // At a writer, each waiting for its admission.
 constexpr uint64_t kFewWritersQueues = 4;  // Or they could not fill a round between them.
-constexpr size_t kLargeFragmentBytes = 1024;
+constexpr size_t kLargeFragmentBytes = 8 << 10;
 
 constexpr ErrorKind kMemoryBusy{Code::kBusy, "memory_busy"};
 constexpr ErrorKind kHistoryBusy{Code::kBusy, "history_busy"};
@@ -72,8 +72,15 @@ Admission Intake::put(Batch batch) {
                                  "the memory limit of node {}: send it in smaller batches",
                                  batch.stub.entries, batch.labels.value, rpc_.self()));
   }
-  return choose_writer(batch) == rpc_.self() ? write_here(std::move(batch))
-                                             : forward(std::move(batch));
+  if (choose_writer(batch) == rpc_.self()) return write_here(std::move(batch));
+  // Every writer would turn it away, and need not be sent it for that.
+  const ledger::State& state = ledger_.state();
+  const auto is_too_many = [&] {
+    return batch.stub.entries > state.overload.queue_entries(state).value_or(UINT64_MAX);
+  };
+  if (is_too_many()) wait_for_queue(batch);
+  if (is_too_many() && !cluster_refuses_all()) return refuse(request, full_queue(state));
+  return forward(std::move(batch));
 }
 
 bool Intake::was_sent(const ledger::BatchId& id) {

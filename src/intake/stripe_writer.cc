@@ -16,8 +16,11 @@ constexpr size_t kCodedStripeBytes = size_t{12} << 20;
 constexpr int kConcurrentWrites = 3;
 constexpr Duration kLingerPerNode = 20ms;
 constexpr Duration kMostLinger = 160ms;
+constexpr Duration kLongestGathering = 5s;
 constexpr Duration kMostCached = 60s;  // After that, a round reads a stripe from the log.
 constexpr double kMostUsualExpansion = 9;
+constexpr double kMostExpansionInRecovery = 32;
+constexpr Duration kLongestYield = 15s;
 constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 
 constexpr ErrorKind kSlowToStore{Code::kBusy, "slow_to_store"};
@@ -31,7 +34,12 @@ Error full_queue(const ledger::State& state) {
 }
 
 StripeWriter::StripeWriter(net::Rpc& rpc, ledger::Ledger& ledger, fragments::Store& store)
-    : rpc_(rpc), env_(rpc.env()), ledger_(ledger), store_(store), wake_(env_.make_signal()) {}
+    : rpc_(rpc), env_(rpc.env()), ledger_(ledger), store_(store), wake_(env_.make_signal()) {
+  rpc.on<ledger::Gather>([this](NodeId leader, const ledger::Gather& order) {
+    gathering_ = {leader, order, env_.now() + std::min(order.span, kLongestGathering)};
+    wake_->notify();
+  });
+}
 
 void StripeWriter::start() {
   env_.spawn([this] { pack_forever(); });
@@ -57,48 +65,79 @@ std::shared_ptr<const Bytes> StripeWriter::cached(fragments::ObjectId stripe) co
   return bytes == cache_.end() ? nullptr : bytes->second;
 }
 
+double StripeWriter::surcharge() const { return std::max(1.0, expansion_ / kMostUsualExpansion); }
+
 void StripeWriter::pack_forever() {
   for (;;) {
-    wake_->wait_until(
-        kNever, [this] { return !unpacked_.empty() && writes_under_way_ < kConcurrentWrites; });
-    const double expansion = store_.expansion(ledger_.targets(), fragments::Patience::kQuick);
-    surcharge_ = std::max(1.0, expansion / kMostUsualExpansion);
-    Tickets tickets;
-    for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion < kCodedStripeBytes;
-         unpacked_.pop_front()) {
-      bytes += unpacked_.front()->batch.entries.size();
-      tickets.push_back(unpacked_.front());
+    wake_->wait_until(kNever, [this] { return gathering_ || !unpacked_.empty(); });
+    if (const auto gathering = std::exchange(gathering_, std::nullopt)) {
+      gather(*gathering);
+    } else {
+      pack();
+      if (unpacked_.empty()) linger();
     }
-    if (surcharge_ > 1) shed(expansion);
-    ++writes_under_way_;
-    env_.spawn([this, tickets = std::move(tickets)] { carry(tickets); });
-
-    if (unpacked_.empty()) linger(expansion);
   }
+}
+
+// Starts to write one stripe.
+void StripeWriter::pack() {
+  wake_->wait_until(kNever, [this] { return writes_under_way_ < kConcurrentWrites; });
+  expansion_ = store_.expansion(ledger_.targets(), fragments::Patience::kQuick);
+  Tickets tickets;
+  for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion_ < kCodedStripeBytes;
+       unpacked_.pop_front()) {
+    bytes += unpacked_.front()->batch.entries.size();
+    tickets.push_back(unpacked_.front());
+  }
+  if (surcharge() > 1) shed();
+  ++writes_under_way_;
+  env_.spawn([this, tickets = std::move(tickets)] { carry(tickets); });
+}
+
+// A stripe is offered as soon as its write has ended. Batches that come meanwhile are too late for
+// this admission, and wait for the word about the next.
+void StripeWriter::gather(const Gathering& gathering) {
+  const auto& [leader, order, until] = gathering;
+  for (bool is_early = true; is_early;) {
+    wake_->wait_until(until, [&] { return gathering_ || has_enough(order.most_entries); });
+    if (gathering_) return;
+    is_early = env_.now() < until;
+    if (!unpacked_.empty()) pack();
+  }
+  wake_->wait_until(env_.now() + order.longest_write, [&] {
+    return gathering_ || writes_under_way_ == 0 || has_enough(order.most_entries);
+  });
+  rpc_.send(leader, ledger::Gathered{order.serial});
+  linger();
 }
 
 // A stripe costs a message to every node and a sync on each, so the next one fills for as long as
 // this one waits to be admitted. Writers draw their limits at random, or the leader would take
 // their common silence for the end of the stream.
-void StripeWriter::linger(double expansion) {
+void StripeWriter::linger() {
   const size_t nodes = ledger_.state().roster.members.size();
   const Duration usual = std::min(kLingerPerNode * static_cast<int64_t>(nodes), kMostLinger);
-  const auto unpacked_bytes = [&] {
-    size_t bytes = 0;
-    for (const auto& ticket : unpacked_) bytes += ticket->batch.entries.size();
-    return bytes;
-  };
-  wake_->wait_until(env_.now() + usual / 2 + Duration(env_.random() % usual.count()), [&] {
-    return waiting_.size() == unpacked_.size() ||
-           4 * unpacked_bytes() * expansion > kCodedStripeBytes;
+  wake_->wait_until(env_.now() + usual / 2 + Duration(env_.random() % usual.count()), [this] {
+    return gathering_ || waiting_.size() == unpacked_.size() || has_enough();
   });
-  if (!waiting_.empty()) env_.sleep(2ms + 400us * nodes);
+  if (!waiting_.empty() && !gathering_) env_.sleep(2ms + 400us * nodes);
+}
+
+// Whether the unpacked batches are worth a stripe at once, or have so many entries.
+bool StripeWriter::has_enough(uint64_t entries) const {
+  size_t bytes = 0;
+  uint64_t unpacked_entries = 0;
+  for (const auto& ticket : unpacked_) {
+    bytes += ticket->batch.entries.size();
+    unpacked_entries += ticket->batch.stub.entries;
+  }
+  return 4 * bytes * expansion_ > kCodedStripeBytes || unpacked_entries > entries;
 }
 
 // What queued up while nodes were failing could now take minutes to write.
-void StripeWriter::shed(double expansion) {
+void StripeWriter::shed() {
   auto end = unpacked_.begin();
-  for (size_t bytes = 0; end != unpacked_.end() && bytes * expansion < kMostSurchargedBytes;
+  for (size_t bytes = 0; end != unpacked_.end() && bytes * expansion_ < kMostSurchargedBytes;
        ++end) {
     bytes += (*end)->batch.entries.size();
   }
@@ -178,11 +217,25 @@ bool StripeWriter::is_turned_away(const ledger::Offer& offer) const {
          offer.entries() > state.overload.queue_entries(state).value_or(UINT64_MAX);
 }
 
+// Near a bare majority a batch goes almost whole to every node, and would take the links from the
+// recovery that its version waits for.
+void StripeWriter::yield_to_recovery() {
+  const ledger::State& state = ledger_.state();
+  const auto has_published = [&] {
+    return state.latest() == nullptr || state.latest()->attempt == state.work.attempt;
+  };
+  if (has_published()) return;
+  expansion_ = store_.expansion(ledger_.targets(), fragments::Patience::kQuick);
+  if (expansion_ > kMostExpansionInRecovery)
+    ledger_.wait_until(env_.now() + kLongestYield, has_published);
+}
+
 fragments::Receipt StripeWriter::write(const Bytes& bytes, fragments::Patience patience) {
   const absl::Cleanup done = [this] {
     --writes_under_way_;
     wake_->notify();
   };
+  yield_to_recovery();
   const auto write_to = [&](const fragments::Targets& targets) {
     return store_.write(targets, 1, [&](size_t) { return bytes; }, patience);
   };

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/ledger/ledger.h"
+#include "cluster/ledger/messages.h"
 #include "fragments/store.h"
 #include "intake/batch.h"
 
@@ -42,7 +43,7 @@ class StripeWriter {
 
   // At least 1. Near a bare majority a byte is sent to hundreds of nodes, and counts this many
   // times against the queue.
-  double surcharge() const { return surcharge_; }
+  double surcharge() const;
 
   // A stripe written here stays in memory until it is published, to save its round a decoding.
   std::shared_ptr<const Bytes> cached(fragments::ObjectId stripe) const;
@@ -51,11 +52,22 @@ class StripeWriter {
  private:
   using Tickets = std::vector<std::shared_ptr<Ticket>>;
 
+  // The leader's word that no admission is due for a while.
+  struct Gathering {
+    NodeId leader;
+    ledger::Gather order;
+    Time until;
+  };
+
   void pack_forever();
-  void linger(double expansion);
-  void shed(double expansion);
+  void pack();
+  void gather(const Gathering& gathering);
+  void linger();
+  bool has_enough(uint64_t entries = UINT64_MAX) const;
+  void shed();
   void carry(const Tickets& tickets);
   bool is_turned_away(const ledger::Offer& offer) const;
+  void yield_to_recovery();
   fragments::Receipt write(const Bytes& bytes, fragments::Patience patience);
   void fail(const Tickets& tickets, const Error& error);
   void settle(const Tickets& tickets);
@@ -69,7 +81,8 @@ class StripeWriter {
   std::map<ledger::BatchId, std::shared_ptr<Ticket>> waiting_;
   uint64_t waiting_entries_ = 0;
   int writes_under_way_ = 0;
-  double surcharge_ = 1;
+  double expansion_ = 1;  // Of the last stripe, by its code.
+  std::optional<Gathering> gathering_;
   std::map<fragments::ObjectId, std::shared_ptr<const Bytes>> cache_;
 };
 

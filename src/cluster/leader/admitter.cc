@@ -37,7 +37,8 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
       reports_(reports),
       round_entries_(round_entries),
       freshness_(freshness),
-      wake_(env_.make_signal()) {
+      wake_(env_.make_signal()),
+      gathering_(rpc, [this] { wake_->notify(); }) {
   rpc.on<ledger::PleaseAdmit>([this](NodeId, ledger::PleaseAdmit request) {
     if (offers_.size() >= kMostOffers || !offered_.insert(request.offer.receipt.id).second) return;
     const uint64_t entries = request.offer.entries();
@@ -77,14 +78,26 @@ void Admitter::advance_forever() {
     if (!advance.publish && advance.admit.empty() && advance.expire.empty() &&
         advance.run_out.empty()) {
       if (const auto turn_away = next_turn_away()) propose(*turn_away);
-      const Time due = pace_.next_admission(freshness());
+      const Time due = next_admission();
       resting_ = !offers_.empty() && env_.now() < due;
       wake_->wait(resting_ ? due : env_.now() + 100ms);
       continue;
     }
+    gather_after(advance.admit);
     propose(advance);
     for (const ledger::Offer& offer : advance.admit) offered_.erase(offer.receipt.id);
   }
+}
+
+Time Admitter::next_admission() const {
+  return std::max(pace_.next_admission(freshness()), gathering_.awaited_until());
+}
+
+// A full admission comes as soon as it can, so most of one must be in the leader's sight.
+void Admitter::gather_after(std::span<const ledger::Offer> admitted) {
+  const std::optional<Time> due = pace_.foreseen_admission(freshness());
+  if (admitted.empty() || !due || ledger_.state().roster.protocol() < kLevel8) return;
+  gathering_.begin(admitted, *due, version_entries() / 2, freshness() / 4);
 }
 
 void Admitter::propose(const ledger::Record& record) {
@@ -103,8 +116,8 @@ ledger::Advance Admitter::compose() {
 
   if (!offers_.empty()) {
     const bool open = may_admit(advance.publish.has_value());
-    const bool is_beside = !advance.publish && now >= pace_.next_admission(freshness()) &&
-                           !is_nearly_full(ledger_.state().work.sizing);
+    const bool is_beside =
+        !advance.publish && now >= next_admission() && !is_nearly_full(ledger_.state().work.sizing);
     const std::optional<uint64_t> room = is_beside ? room_beside_refresh() : std::nullopt;
     if ((open || room) && ledger::Safety(ledger_.state()).may_write()) {
       advance.admit = take_offers(open ? UINT64_MAX : *room);
@@ -189,7 +202,7 @@ bool Admitter::may_admit(bool publishing) const {
            to_seconds(env_.now() - offers_.front().since) >=
                more_.pause_seconds.value.value_or(HUGE_VAL);
   }
-  if (env_.now() < pace_.next_admission(freshness()) && offered_entries_ < version_entries()) {
+  if (env_.now() < next_admission() && offered_entries_ < version_entries()) {
     return false;
   }
   if (publishing || state.catalog.last() == state.published_through()) return true;

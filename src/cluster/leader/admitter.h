@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "cluster/leader/gathering.h"
 #include "cluster/leader/pace.h"
 #include "cluster/leader/report.h"
 #include "cluster/ledger/ledger.h"
@@ -34,6 +35,8 @@ class Admitter {
   std::optional<ledger::TurnAway> next_turn_away();
   bool is_invited() const;  // To admit more before the next version.
   bool may_admit(bool publishing) const;
+  Time next_admission() const;  // If it is not full.
+  void gather_after(std::span<const ledger::Offer> admitted);
   uint64_t version_entries() const { return round_entries_ * ledger_.state().work.workers->size(); }
   Duration freshness() const {
     return freshness_.value_or(Pace::usual_freshness(ledger_.state().work.workers->size()));
@@ -54,6 +57,7 @@ class Admitter {
   std::set<fragments::ObjectId> offered_;
   uint64_t offered_entries_ = 0;
   Pace pace_;
+  Gathering gathering_;
   bool resting_ = false;  // Offers wait only for the pace.
   Time next_expiry_;
 };

@@ -53,6 +53,11 @@ void Pace::note_publication(Time now, Duration freshness) {
   took_ += (std::min(now - *admitted_at_, freshness / 2) - took_) / 4;
 }
 
+std::optional<Time> Pace::foreseen_admission(Duration freshness) const {
+  if (!admitted_at_ || !steadiness_.is_stream()) return std::nullopt;
+  return std::max(next_admission(freshness), *admitted_at_ + took_);
+}
+
 Time Pace::next_admission(Duration freshness) const {
   if (!admitted_at_) return Time::min();
   const Duration most = std::max(freshness - kVersionsInReserve * took_, kLeastInterval);

@@ -18,6 +18,9 @@ class Pace {
   void note_admission(Time now, uint64_t batches);
   void note_publication(Time now, Duration freshness);
 
+  // In a stream, about when the next admission will be. That needs a publication too.
+  std::optional<Time> foreseen_admission(Duration freshness) const;
+
   // The time for an admission that is not full.
   Time next_admission(Duration freshness) const;
 

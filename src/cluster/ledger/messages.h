@@ -14,6 +14,23 @@ struct PleaseAdmit {
   Offer offer;
 };
 
+// From the leader to a writer of stripes: no admission is due for a while. See leader::Gathering.
+struct Gather {
+  static constexpr net::MessageKind kKind = 60;
+  static constexpr Lane kLane = Lane::kControl;
+  uint64_t serial = 0;
+  Duration span{};
+  uint64_t most_entries = 0;  // More are written at once.
+  Duration longest_write{};   // The leader waits no longer after that span.
+};
+
+// Follows the offers of all that the writer had when that span ended.
+struct Gathered {
+  static constexpr net::MessageKind kKind = 61;
+  static constexpr Lane kLane = Lane::kControl;
+  uint64_t serial = 0;
+};
+
 struct PleasePublish {
   static constexpr net::MessageKind kKind = 65;
   static constexpr Lane kLane = Lane::kControl;

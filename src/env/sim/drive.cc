@@ -279,6 +279,7 @@ void Drive::access(absl::FunctionRef<void()> effect) {
 }
 
 void Drive::sync(absl::FunctionRef<void()> effect) {
+  ++syncs_;
   while (conditions_.hangs) scheduler_.spend(100ms);
   scheduler_.spend(conditions_.sync_latency);
   if (std::exchange(conditions_.fail_sync, false)) env_.die("a sync failed");

@@ -31,6 +31,8 @@ class Drive final : public Disk {
   Conditions& conditions() { return conditions_; }
   uint64_t used_bytes() const override;
 
+  uint64_t syncs() const { return syncs_; }  // So far.
+
   // The files as the node sees them now, synced or not.
   Image save() const;
   bool has_file(const std::string& prefix) const;
@@ -87,6 +89,7 @@ class Drive final : public Disk {
   Names names_;
   Names durable_names_;
   std::vector<NameChange> unsynced_;
+  uint64_t syncs_ = 0;
 };
 
 }  // namespace tidecp::sim

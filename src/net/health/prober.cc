@@ -22,6 +22,7 @@ constexpr int kMostAwaitingWitnesses = 2 * kMostUnanswered;
 constexpr int kRoundsAfterStall = 3;
 
 constexpr size_t kSampledPeers = 8;
+constexpr size_t kMostSoundLinksInRound = 12;
 
 // No further link is followed beyond so many. In a sparse cluster each may take a new connection.
 constexpr size_t kMostLinks = 64;
@@ -85,8 +86,11 @@ Prober::Prober(net::Rpc& rpc, std::function<Company()> company)
     if (is_stalled(from, link->second)) link->second.catching_up = kRoundsAfterStall;
     link->second.unanswered = 0;
     link->second.missed = link->second.accused = link->second.jammed = false;
-    if (probe.sent_at.value)
-      link->second.round_trips.add(rpc_.env().now() - Time(*probe.sent_at.value));
+    if (probe.sent_at.value) {
+      const Duration trip = rpc_.env().now() - Time(*probe.sent_at.value);
+      link->second.round_trips.add(trip);
+      link->second.is_suspect = trip > tolerable_lateness(company_.members.size());
+    }
     link->second.unanswered_aside.reset();
     link->second.peers_outlook = probe.outlook;
     if (!link->second.watched && link->second.followed_for == 0) links_.erase(link);
@@ -232,13 +236,26 @@ Duration Prober::delay() const {
   return std::max(overslept_.usual(), trips[std::min(excused, trips.size() - 1)]);
 }
 
+// In how many rounds a sound link gets one probe. A link that carries anything shows its trouble by
+// its resends, and trouble anywhere has all links probed.
+size_t Prober::turns() const {
+  const auto is_amiss = [](const Link& link) {
+    return link.unanswered > 0 || !link.peers_outlook.troubled.empty();
+  };
+  if (!is_fully_probed() || std::ranges::any_of(links_ | std::views::values, is_amiss)) return 1;
+  return (links_.size() + kMostSoundLinksInRound - 1) / kMostSoundLinksInRound;
+}
+
 void Prober::probe_forever() {
-  for (;;) {
+  for (size_t round = rpc_.self();; ++round) {
     company_ = ask_company_();
     choose_links();
     measure_loss();
     bypass_lossy_links();
+    const size_t turns = this->turns();
     for (auto& [peer, link] : links_) {
+      const bool is_sound = !link.is_suspect && !link.accused && !link.jammed && link.lossy.none();
+      if (is_sound && link.catching_up == 0 && (round + peer) % turns != 0) continue;
       const Bytes padding(link.jammed ? kPaddingBytes : 0, '\0');
       if (link.unanswered > 0 && link.unanswered < kMostStalled && is_fully_probed()) {
         rpc_.send(peer, ProbeAside{.is_echo = false, .padding = {padding}});
@@ -297,8 +314,8 @@ void Prober::rest() {
 
 void Prober::choose_links() {
   for (const NodeId peer : rpc_.router().detours().missing()) links_[peer].missed = true;
-  for (const NodeId peer : company_.doubted) links_.try_emplace(peer);
-  for (const NodeId peer : rpc_.take_doubted()) links_.try_emplace(peer);
+  for (const NodeId peer : company_.doubted) links_[peer].is_suspect = true;
+  for (const NodeId peer : rpc_.take_doubted()) links_[peer].is_suspect = true;
   for (auto& [peer, link] : links_) {
     link.watched = false;
     if (link.followed_for > 0) --link.followed_for;

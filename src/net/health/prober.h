@@ -23,9 +23,9 @@ struct Company {
   Duration silence{};           // A link that gives no answer for this long is cut.
 };
 
-// Finds this node's cut and lossy links. It probes every other node, or in a wide cluster a few and
-// those in doubt. There it also has the router go round the lossy ones. Use it under the lock. It
-// lives as long as the node.
+// Finds this node's cut and lossy links. It probes every other node, by turns if they are many and
+// nothing is amiss, or in a wide cluster a few and those in doubt. There it also has the router go
+// round the lossy ones. Use it under the lock. It lives as long as the node.
 class Prober {
  public:
   // What a node tells its peers about its links.
@@ -96,6 +96,7 @@ class Prober {
     int measured = 0;      // Rounds in which that was done.
     std::optional<NodeId> bypass;  // The helper by which all else goes round it.
     bool jammed = false;           // A packet would not get through, and no probe has since.
+    bool is_suspect = true;        // No probe has been answered promptly since it was doubted.
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
     int catching_up = 0;                  // Rounds for which it is still reported as stalled.
@@ -114,6 +115,7 @@ class Prober {
   size_t witnesses_against(NodeId peer) const;
   std::vector<NodeId> peers_where(absl::FunctionRef<bool(NodeId, const Link&)> holds) const;
 
+  size_t turns() const;
   void probe_forever();
   void choose_links();
   int lossy_rounds(const Link& link) const;
