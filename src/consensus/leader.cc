@@ -355,7 +355,9 @@ void Leader::advance() {
   }
   // Copies of an older term's entry prove nothing: a later leader may still replace it.
   const auto durable = [](const Peer& peer) { return peer.durable; };
-  const Index stored = agreed(durable, seats_due_ ? kOnlySound : newest_seats_);
+  const bool is_settled = replica_.commit == replica_.log.last().index && !needs_heir_to_commit();
+  const Index stored =
+      is_settled ? replica_.commit : agreed(durable, seats_due_ ? kOnlySound : newest_seats_);
   if (needs_heir_to_commit()) {
     done_ = done_ || stored == replica_.log.last().index;
   } else if (stored >= first_index_) {
@@ -366,7 +368,8 @@ void Leader::advance() {
   }
   if (mandate_ && agreed(durable, kOnlySound) >= first_index_) mandate_.reset();
 
-  confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; }, fresh_beat_);
+  if (confirmed_beat_ < beat_)
+    confirmed_beat_ = agreed([](const Peer& peer) { return peer.beat; }, fresh_beat_);
   if (confirmed_beat_ >= heartbeat_ && std::exchange(prompt_as_of_, heartbeat_) != heartbeat_) {
     for (auto& [id, peer] : peers_) peer.is_prompt = peer.beat >= heartbeat_;
   }

@@ -27,8 +27,10 @@ Raft::Raft(NodeId self, BootId boot, const Write& stored, Members founders, Time
   replica_.commit = std::clamp(stored.update.commit, log.base().index, log.last().index);
   durable_commit_ = replica_.commit;
   // Long enough for a node that started two seconds later to stand, and so be heard.
-  replica_.listen_until = now + 1s + 3 * replica_.timing().timeout;
+  const Timing timing = replica_.timing();
+  replica_.listen_until = now + 3 * timing.timeout;
   postpone_election();
+  if (replica_.soundness != Soundness::kSound) election_at_ -= timing.leader_memory();
 }
 
 void Raft::receive(NodeId from, Message message) {

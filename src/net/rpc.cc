@@ -70,6 +70,18 @@ void Rpc::add_service(MessageKind kind, size_t tasks, size_t at_once, RawService
   });
 }
 
+void Rpc::add_shortcut(MessageKind kind, Shortcut shortcut) {
+  RawHandler& handler = handlers_.at(kind);
+  handler = [this, shortcut = std::move(shortcut), usual = std::move(handler)](
+                NodeId from, Path path, Payload body) {
+    wire::Reader reader(body.view());
+    const auto call = reader.get<uint64_t>();
+    const std::optional<Bytes> reply = shortcut(reader.rest());
+    if (!reply) return usual(from, path, std::move(body));
+    answer({from, path, call, std::move(body)}, *reply);
+  };
+}
+
 Duration Rpc::oldest_wait(MessageKind kind) const {
   const auto backlog = backlogs_.find(kind);
   if (backlog == backlogs_.end()) return {};

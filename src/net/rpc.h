@@ -102,6 +102,17 @@ class Rpc {
     });
   }
 
+  // Spares a served request its task whenever `handler(request)` returns the reply. It must not
+  // wait. Call it after serve().
+  template <class Request, class Handler>
+  void try_at_once(Handler handler) {
+    add_shortcut(Request::kKind, [handler](BytesView request) -> std::optional<Bytes> {
+      const std::optional<typename Request::Reply> reply =
+          handler(wire::decode_message<Request>(request));
+      return reply ? std::optional(wire::encode(*reply)) : std::nullopt;
+    });
+  }
+
   // For work that is cheaper in bulk, such as a sync. One task gives `handler` all the requests
   // that have queued, and it returns their replies in order. An Error that it throws reaches them
   // all. While a request has waited for longer than `overdue`, the queue's bound is small.
@@ -175,10 +186,12 @@ class Rpc {
     std::optional<Time> since;
   };
   using RawService = std::function<void(std::span<Incoming>)>;
+  using Shortcut = std::function<std::optional<Bytes>(BytesView request)>;
   struct Service;
 
   void add_handler(MessageKind kind, RawHandler handler);
   void add_service(MessageKind kind, size_t tasks, size_t at_once, RawService run);
+  void add_shortcut(MessageKind kind, Shortcut shortcut);
   void drain(MessageKind kind, Service& service);
   void answer(const Incoming& incoming, const Bytes& reply);
   void fail(const Incoming& incoming, const Error& error);

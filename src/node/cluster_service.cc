@@ -63,9 +63,15 @@ serve::Identity ClusterService::identity() {
                              .generation = state.lineage.generation,
                              .stage = state.trial.stage};
     if (state.trial.is_trial()) identity.originals_urls = state.lineage.originals_urls;
-    for (const ledger::Member& member : std::views::values(state.roster.members)) {
-      identity.machines.insert(machine_at(member.address));
+    auto addresses =
+        std::views::values(state.roster.members) | std::views::transform(&ledger::Member::address);
+    if (!std::ranges::equal(addresses, addresses_)) {
+      addresses_.assign(addresses.begin(), addresses.end());
+      Machines machines;
+      for (const std::string& address : addresses_) machines.insert(machine_at(address));
+      machines_ = Shared(std::move(machines));
     }
+    identity.machines = machines_;
     return identity;
   });
 }

@@ -41,7 +41,9 @@ class ClusterService final : public serve::ClusterService {
   leader::Membership& membership_ GUARDED;
   Reads& reads_ GUARDED;
   Census& census_ GUARDED;
-  std::atomic<bool> has_met_data_ = false;  // It has caught up, and no restore can follow.
+  std::vector<std::string> addresses_ GUARDED;  // Of the members, as identity() last saw them.
+  Shared<Machines> machines_ GUARDED;           // At those addresses.
+  std::atomic<bool> has_met_data_ = false;      // It has caught up, and no restore can follow.
 };
 
 }  // namespace tidecp::node

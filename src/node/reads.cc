@@ -41,7 +41,12 @@ Reads::Reads(const engine::Site& site, const engine::Worker& worker, const intak
       intake_(intake),
       bounds_(bounds),
       cells_(site, worker),
-      keeper_(site, memory_limit_bytes) {}
+      keeper_(site, memory_limit_bytes),
+      cancelled_(site.rpc, [this](Version version) {
+        site_.ledger.wait_until(site_.rpc.env().now() + kStalePeerPatience,
+                                [&] { return site_.ledger.state().latest_version() >= version; });
+        return make_view(version, /*confirmed=*/false)->cancelled();
+      }) {}
 
 void Reads::start() {
   keeper_.start();
@@ -169,16 +174,21 @@ ledger::Producers Reads::producers_of(Version version) const {
   return site_.ledger.producers();
 }
 
-std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
+std::shared_ptr<const serve::View> Reads::make_view(Version version, bool confirmed) {
   const Shared<ledger::Published> published = retained(version).published;
   if (!last_info_ || last_info_->version != version) {
     last_info_ =
         std::make_shared<const serve::VersionInfo>(info_of(*published, site_.ledger.state()));
   }
-  auto view = std::make_shared<const VersionView>(*this, published, last_info_,
-                                                  site_.ledger.learnt_at(version), confirmed);
+  return std::make_shared<const VersionView>(*this, published, last_info_,
+                                             site_.ledger.learnt_at(version), confirmed);
+}
+
+std::shared_ptr<const serve::View> Reads::open(Version version, bool confirmed) {
+  auto view = make_view(version, confirmed);
   if (confirmed || site_.ledger.consensus().leader()) {
-    bounds_.borrow(published->through, confirmed ? kPeerPatience : kStalePeerPatience);
+    bounds_.borrow(retained(version).published->through,
+                   confirmed ? kPeerPatience : kStalePeerPatience);
   }
   return view;
 }

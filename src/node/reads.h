@@ -3,6 +3,7 @@
 #include "engine/worker.h"
 #include "intake/intake.h"
 #include "node/bounds.h"
+#include "node/cancelled_columns.h"
 #include "node/cell_reads.h"
 #include "node/keeper.h"
 #include "serve/version_service.h"
@@ -28,10 +29,12 @@ class Reads {
   ledger::Producers producers_of(Version version) const;  // Throws unless that is retained.
   const CellReads& cells() const { return cells_; }
   CellSource& cell_source() { return cells_.source(); }
+  CancelledColumns& cancelled() { return cancelled_; }
   PinReader& pin_reader() { return keeper_.reader(); }
 
  private:
   const ledger::Retained& retained(Version version) const;
+  std::shared_ptr<const serve::View> make_view(Version version, bool confirmed);
   void await_first_after_resume() const;
   void archive_forever();
   bool try_to_confirm(Duration patience) const;
@@ -43,6 +46,7 @@ class Reads {
   Bounds& bounds_;
   CellReads cells_;
   Keeper keeper_;
+  CancelledColumns cancelled_;
   std::shared_ptr<const serve::VersionInfo> last_info_;
 };
 

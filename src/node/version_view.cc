@@ -1,5 +1,7 @@
 #include "node/version_view.h"
 
+#include "factors/cancellation.h"
+
 namespace tidecp::node {
 namespace {
 
@@ -145,6 +147,42 @@ std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
     profiles.push_back(scaled(tops.at(column.place), column));
   }
   return profiles;
+}
+
+std::vector<bool> VersionView::cancelled() const {
+  return *locked(env_, [&]() LOCKED {
+    const bool may_ask = reads_.site().ledger.state().roster.protocol() >= kLevel8;
+    return reads_.cancelled().get(location_, [this] { return find_cancelled(); }, may_ask);
+  });
+}
+
+std::vector<bool> VersionView::find_cancelled() const {
+  const std::vector<serve::Profile> peaks = top_of_all(1);
+  const size_t modes = notation_.schema().modes();
+  std::vector<std::vector<Key>> cells(peaks.size());
+  std::map<std::pair<int, Key>, std::vector<float>> rows;
+  for (int mode = 0; mode < modes; ++mode) {
+    std::vector<Key> keys;
+    for (size_t column = 0; column < peaks.size(); ++column) {
+      if (peaks[column][mode].empty()) continue;
+      cells[column].push_back(keys.emplace_back(peaks[column][mode].front().key));
+    }
+    const auto stored = locked(env_, [&]() LOCKED { return reader_.rows(location_, mode, keys); });
+    for (size_t i = 0; i < keys.size(); ++i) {
+      std::vector<float>& row = rows[{mode, keys[i]}];
+      stored[i] ? scale(mode, stored[i]->data(), row) : row.resize(peaks.size());
+    }
+  }
+  std::vector<double> weights(peaks.size());
+  std::ranges::transform(info_->components, weights.begin(), &serve::Component::weight);
+  factors::Cancellation cancellation(weights,
+                                     [&](int mode, Key key) { return rows.at({mode, key}); });
+  std::vector<bool> cancelled(peaks.size());
+  for (size_t column = 0; column < cells.size(); ++column) {
+    cancelled[column] =
+        cells[column].size() == modes && cancellation.is_cancelled(column, cells[column]);
+  }
+  return cancelled;
 }
 
 serve::Cells VersionView::cells(const std::vector<std::vector<Key>>& among, size_t limit,

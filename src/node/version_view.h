@@ -23,6 +23,7 @@ class VersionView final : public serve::View {
   std::unique_ptr<serve::FactorPages> open_factor(int mode) const override;
   serve::Profile top(size_t column, size_t k) const override;
   std::vector<serve::Profile> top_of_all(size_t k) const override;
+  std::vector<bool> cancelled() const override;
   serve::Cells cells(const std::vector<std::vector<Key>>& among, size_t limit,
                      const std::optional<std::vector<Key>>& after) const override;
   const findings::Book& findings() const override;
@@ -31,6 +32,7 @@ class VersionView final : public serve::View {
  private:
   class Pages;
 
+  std::vector<bool> find_cancelled() const;
   void scale(int mode, const float* stored, std::vector<float>& out) const;
 
   Reads& reads_ GUARDED;

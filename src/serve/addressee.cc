@@ -42,13 +42,13 @@ bool succeeds(const Identity& cluster, const Addressee& meant) {
   if (!is_known_by_own_id(cluster, meant))
     return cluster.stage == ledger::TrialBook::Stage::kPromoted;
   return meant.machines.empty() ||
-         std::ranges::find_first_of(meant.machines, cluster.machines) != meant.machines.end();
+         std::ranges::find_first_of(meant.machines, *cluster.machines) != meant.machines.end();
 }
 
 // Generation 0 says nothing, since changes were not counted below protocol level 7.
 bool is_behind(const Identity& cluster, const Addressee& meant) {
   return meant.generation > 0 && cluster.generation <= meant.generation &&
-         !std::ranges::includes(cluster.machines, meant.machines);
+         !std::ranges::includes(*cluster.machines, meant.machines);
 }
 
 ClusterId find_trial(ClusterService& cluster, bool may_be_stale) try {
@@ -82,7 +82,7 @@ void insist_on_addressee(ClusterService& cluster, Exchange& exchange, bool is_op
   if (!wants_name) return;
   const Identity own = cluster.identity();
   exchange.set_header(kLineageHeader, lineage_text(own.lineage));
-  exchange.set_header(kMachinesHeader, machines_text(own.machines));
+  exchange.set_header(kMachinesHeader, machines_text(*own.machines));
   exchange.set_header(kGenerationHeader, std::to_string(own.generation));
   if (!meant.lineage.empty() && !succeeds(own, meant)) {
     throw Rejection(421, "this node belongs to another cluster than the one that was meant");

@@ -80,7 +80,7 @@ struct Identity {
   Lineage lineage;
   Lineage own_ids;      // Without those from before it was restored or copied.
   uint32_t branch = 0;  // It changes when the cluster goes on at other addresses.
-  Machines machines;
+  Shared<Machines> machines;
   uint64_t generation = 0;  // It rises whenever the machines change, and at a promotion.
   ledger::TrialBook::Stage stage = {};
   std::vector<std::string> originals_urls;  // Only a trial has them.

@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "flows/unsure.h"
-#include "serve/cancellation.h"
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/routes.h"
@@ -19,51 +18,22 @@ namespace {
 constexpr size_t kDrilledSources = 64;
 constexpr float kDrilledShare = 0.05F;
 
-std::vector<double> weights_of(const VersionInfo& info) {
-  std::vector<double> weights(info.components.size());
-  std::ranges::transform(info.components, weights.begin(), &Component::weight);
-  return weights;
+// Only signed components can cancel.
+std::vector<bool> cancelled_in(const Services& services, const View& view) {
+  if (services.cluster.settings().factors == factors::Kind::kSigned) return view.cancelled();
+  return std::vector<bool>(view.info().components.size());
 }
 
-// Describes components.
-class Profiler {
- public:
-  Profiler(const View& view, factors::Kind kind)
-      : schema_(view.notation().schema()),
-        view_(view),
-        may_cancel_(kind == factors::Kind::kSigned),
-        cancellation_(weights_of(view.info()), std::bind_front(&View::row, &view)) {}
-
-  json::object describe(size_t column, const Profile& profile);
-
- private:
-  bool is_cancelled(size_t column, const Profile& profile);
-
-  const flows::Schema& schema_;
-  const View& view_;
-  const bool may_cancel_;
-  Cancellation cancellation_;
-};
-
-// At the cell where it is strongest.
-bool Profiler::is_cancelled(size_t column, const Profile& profile) {
-  std::vector<Key> cell;
-  for (const std::vector<Loading>& strongest : profile) {
-    if (strongest.empty()) return false;
-    cell.push_back(strongest.front().key);
-  }
-  return cancellation_.is_cancelled(column, cell);
-}
-
-json::object Profiler::describe(size_t column, const Profile& profile) {
-  json::object document = component_json(view_.info().components[column]);
-  document["cancelled"] = may_cancel_ && is_cancelled(column, profile);
+json::object describe(const View& view, size_t column, const Profile& profile, bool is_cancelled) {
+  const flows::Notation& notation = view.notation();
+  json::object document = component_json(view.info().components[column]);
+  document["cancelled"] = is_cancelled;
   json::object& top = document["top"].emplace_object();
-  for (int mode = 0; mode < schema_.modes(); ++mode) {
-    json::array& list = top[schema_.mode_name(mode)].emplace_array();
+  for (int mode = 0; mode < notation.schema().modes(); ++mode) {
+    json::array& list = top[notation.schema().mode_name(mode)].emplace_array();
     for (const auto& [key, value] : profile[mode]) {
-      list.push_back(json::object{{"label", label_json(view_.notation(), mode, key)},
-                                  {"value", float_json(value)}});
+      list.push_back(
+          json::object{{"label", label_json(notation, mode, key)}, {"value", float_json(value)}});
     }
   }
   return document;
@@ -75,8 +45,9 @@ void get_component(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   const size_t column = column_of(info, id);
+  const Profile profile = view->top(column, top);
   json::object document =
-      Profiler(*view, services.cluster.settings().factors).describe(column, view->top(column, top));
+      describe(*view, column, profile, cancelled_in(services, *view).at(column));
   document["version"] = info.version;
   call.reply(*view, document);
 }
@@ -86,10 +57,10 @@ void get_components(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
   const VersionInfo& info = view->info();
   const std::vector<Profile> profiles = view->top_of_all(top);
-  Profiler profiler(*view, services.cluster.settings().factors);
+  const std::vector<bool> cancelled = cancelled_in(services, *view);
   json::array list;
   for (size_t column = 0; column < profiles.size(); ++column) {
-    list.push_back(profiler.describe(column, profiles[column]));
+    list.push_back(describe(*view, column, profiles[column], cancelled.at(column)));
   }
   call.reply(*view, json::object{{"version", info.version}, {"components", std::move(list)}});
 }

@@ -2,8 +2,8 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "factors/cancellation.h"
 #include "flows/timestamp.h"
-#include "serve/cancellation.h"
 #include "serve/documents.h"
 #include "serve/routes.h"
 
@@ -42,10 +42,11 @@ std::vector<float> kept_row(const KeptModel& model, int mode, Key key) {
 }
 
 // For each component, whether others take back most of it at its strongest cell of that bin.
-std::vector<bool> cancelled_in(const KeptModel& model, Key bin, Cancellation::ReadRow read_row) {
+std::vector<bool> cancelled_in(const KeptModel& model, Key bin,
+                               factors::Cancellation::ReadRow read_row) {
   std::vector<double> weights(model.components.size());
   std::ranges::transform(model.components, weights.begin(), &KeptModel::Component::weight);
-  Cancellation cancellation(weights, std::move(read_row));
+  factors::Cancellation cancellation(weights, std::move(read_row));
   std::vector<bool> cancelled(weights.size());
   for (size_t column = 0; column < weights.size(); ++column) {
     std::vector<Key> cell;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <charconv>
 #include <cmath>
@@ -14,6 +15,16 @@ namespace {
 // It is not UTF-8, so no document that was parsed has it.
 constexpr std::string_view kVerbatimKey = "\xff";
 
+// Boost's serializer takes longer to start than most names and labels take to write.
+void append_string(std::string& out, json::string_view text) {
+  const auto is_plain = [](unsigned char it) { return it >= ' ' && it != '"' && it != '\\'; };
+  if (std::ranges::all_of(text, is_plain)) {
+    out.append("\"").append(text).append("\"");
+  } else {
+    out += json::serialize(text);
+  }
+}
+
 void append_json(std::string& out, const json::value& value) {
   const char* separator = "";
   if (const json::object* object = value.if_object()) {
@@ -23,8 +34,8 @@ void append_json(std::string& out, const json::value& value) {
     }
     out += '{';
     for (const auto& [name, member] : *object) {
-      out.append(std::exchange(separator, ", ")).append(json::serialize(name)).append(": ");
-      append_json(out, member);
+      append_string(out.append(std::exchange(separator, ", ")), name);
+      append_json(out.append(": "), member);
     }
     out += '}';
   } else if (const json::array* array = value.if_array()) {
@@ -33,6 +44,10 @@ void append_json(std::string& out, const json::value& value) {
       append_json(out.append(std::exchange(separator, ", ")), item);
     }
     out += ']';
+  } else if (value.is_string()) {
+    append_string(out, value.get_string());
+  } else if (value.is_uint64()) {
+    out += fmt::format_int(value.get_uint64()).c_str();
   } else if (!value.is_double()) {
     out += json::serialize(value);
   } else if (!std::isfinite(value.get_double())) {

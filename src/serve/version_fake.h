@@ -80,6 +80,7 @@ class FakeView final : public View, public std::enable_shared_from_this<FakeView
   }
 
   std::vector<Profile> top_of_all(size_t k) const override { return {top(0, k), top(1, k)}; }
+  std::vector<bool> cancelled() const override { return {false, false}; }
 
   // One cell at the first of the labels, and a larger one at the last.
   Cells cells(const std::vector<std::vector<Key>>& among, size_t,

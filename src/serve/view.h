@@ -128,6 +128,9 @@ class View {
   virtual Profile top(size_t column, size_t k) const = 0;  // k is at most 1,000.
   virtual std::vector<Profile> top_of_all(size_t k) const = 0;
 
+  // For each column, whether the others take back most of it at its strongest cell.
+  virtual std::vector<bool> cancelled() const = 0;
+
   // The largest stored cells whose label in each mode is in among[mode]. An empty list allows any
   // label, except in mode 0. Only the latest cells are stored, so they may be of a later version.
   // The `limit` with the largest unsure counts are among them too, so there may be twice as many.

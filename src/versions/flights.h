@@ -9,12 +9,13 @@
 
 namespace tidecp::versions {
 
-// Makes each named value once, however many tasks ask meanwhile, and keeps the newest 16 MiB of
-// them. An error reaches those that waited, and is not kept. Under the node's lock.
+// Makes each named value once, however many tasks ask meanwhile, and keeps the newest of them.
+// An error reaches those that waited, and is not kept. Under the node's lock.
 template <class Name, class Value>
 class Flights {
  public:
-  Flights(Env& env, size_t (*bytes_of)(const Value&)) : env_(env), bytes_of_(bytes_of) {}
+  Flights(Env& env, size_t (*bytes_of)(const Value&), size_t most_bytes = 16 << 20)
+      : env_(env), bytes_of_(bytes_of), most_bytes_(most_bytes) {}
 
   std::shared_ptr<const Value> get(const Name& name, absl::FunctionRef<Value()> make) {
     std::shared_ptr<Flight>& slot = flights_[name];
@@ -37,7 +38,6 @@ class Flights {
   }
 
  private:
-  static constexpr size_t kMostBytes = 16 << 20;
   static constexpr size_t kOverheadBytes = 1024;
 
   struct Flight {
@@ -48,7 +48,7 @@ class Flights {
 
   void remember(const Name& name, size_t bytes) {
     landed_.emplace_back(name, bytes);
-    for (bytes_ += bytes; bytes_ > kMostBytes && landed_.size() > 1; landed_.pop_front()) {
+    for (bytes_ += bytes; bytes_ > most_bytes_ && landed_.size() > 1; landed_.pop_front()) {
       bytes_ -= landed_.front().second;
       flights_.erase(landed_.front().first);
     }
@@ -56,6 +56,7 @@ class Flights {
 
   Env& env_;
   size_t (*const bytes_of_)(const Value&);
+  const size_t most_bytes_;
   std::map<Name, std::shared_ptr<Flight>> flights_;
   std::deque<std::pair<Name, size_t>> landed_;  // With their bytes, oldest first.
   size_t bytes_ = 0;

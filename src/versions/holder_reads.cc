@@ -10,6 +10,7 @@ namespace {
 
 // An export outlasts an unpinned version, so each page keeps the version for the next.
 constexpr Duration kExportLease = 30s;
+constexpr size_t kFewRows = 32;  // They take less time than waking a task would.
 constexpr size_t kRangeBytes = 8 << 20;
 constexpr size_t kUnsiftedBytes = 2 << 20;
 
@@ -148,6 +149,12 @@ template ReadTop::Reply Holder::read(const ReadTop&);
 void Holder::serve_reads() {
   const auto handler = [this](NodeId, const auto& request) { return read(request); };
   rpc_.serve<ReadRows>(handler);
+  rpc_.try_at_once<ReadRows>([this](const ReadRows& request) -> std::optional<ReadRows::Reply> {
+    const auto held = held_.find(request.share);
+    if (held == held_.end() || held->second.archived || request.keys.size() > kFewRows)
+      return std::nullopt;
+    return answer(held->second.rows, request);
+  });
   rpc_.serve<ReadPage>(handler);
   rpc_.serve<ReadRange>(handler);
   rpc_.serve<ReadTop>(handler);

@@ -93,8 +93,11 @@ Time Admitter::next_admission() const {
   return std::max(pace_.next_admission(freshness()), gathering_.awaited_until());
 }
 
-// A full admission comes as soon as it can, so most of one must be in the leader's sight.
+// A full admission comes as soon as it can, so the leader must see what is left of a backlog.
 void Admitter::gather_after(std::span<const ledger::Offer> admitted) {
+  uint64_t entries = 0;
+  for (const ledger::Offer& offer : admitted) entries += offer.entries();
+  if (entries >= version_entries() * 7 / 8) return;
   const std::optional<Time> due = pace_.foreseen_admission(freshness());
   if (admitted.empty() || !due || ledger_.state().roster.protocol() < kLevel8) return;
   gathering_.begin(admitted, *due, version_entries() / 2, freshness() / 4);

@@ -1,9 +1,9 @@
-#include "serve/cancellation.h"
+#include "factors/cancellation.h"
 
 #include <algorithm>
 #include <numeric>
 
-namespace tidecp::serve {
+namespace tidecp::factors {
 
 bool Cancellation::is_cancelled(size_t column, std::span<const Key> cell) {
   constexpr double kLeastLeft = 0.5;
@@ -16,4 +16,4 @@ bool Cancellation::is_cancelled(size_t column, std::span<const Key> cell) {
   return std::reduce(terms.begin(), terms.end()) / terms[column] < kLeastLeft;
 }
 
-}  // namespace tidecp::serve
+}  // namespace tidecp::factors

@@ -8,7 +8,7 @@
 
 #include "base/key.h"
 
-namespace tidecp::serve {
+namespace tidecp::factors {
 
 // Tells whether the other components of a signed model take back most of one at some cell, so that
 // it describes no traffic there. It keeps the rows that it reads, since those share labels.
@@ -28,4 +28,4 @@ class Cancellation {
   std::map<std::pair<int, Key>, std::vector<float>> rows_;
 };
 
-}  // namespace tidecp::serve
+}  // namespace tidecp::factors
