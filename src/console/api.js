@@ -69,10 +69,13 @@ export async function getCells(version, path, query = {}, options = {}) {
   return { ...reply, age: { version: reply.version, seconds, stopwatch } };
 }
 
-// The same for a query or a decomposition.
+// The same for what may read all cells.
+export function getSlowly(version, path, options = {}) {
+  return getCells(version, path, {}, { ...options, signal: AbortSignal.timeout(QUERY_TIMEOUT_MS) });
+}
+
 export function postCells(version, path, body) {
-  const signal = AbortSignal.timeout(QUERY_TIMEOUT_MS);
-  return getCells(version, path, {}, { method: "POST", body: JSON.stringify(body), signal });
+  return getSlowly(version, path, { method: "POST", body: JSON.stringify(body) });
 }
 
 // Sends a JSON body.

@@ -8,6 +8,7 @@ import { badgesOf, cancelledBadge, componentLink, count, labels, modeTitle, real
 import { hostFigures } from "./hosts.js";
 import { meter } from "./plots.js";
 import { allStored, queryCard, queryLink } from "./query.js";
+import { similarCard } from "./similar.js";
 
 const PEERS = 20;
 const HISTORY_PAGE = 1000;
@@ -125,6 +126,7 @@ export function lookupPage(refresh, wanted) {
   const cells = cellsCard("What it sent in the window", refresh, (version, after) =>
     getCells(version, `hosts/${encodeURIComponent(host)}/cells`, { limit: 100, ...(after && { after }) }),
   );
+  const similar = similarCard(refresh, host);
 
   async function update(version, cluster) {
     const isFlows = cluster.bin_seconds > 0;
@@ -132,9 +134,10 @@ export function lookupPage(refresh, wanted) {
     show(about, isFlows && host && !host.includes("/") && (await hostFigures(host)));
     show(results, isFlows && (await findingCards(version, cluster, filter)), inModel);
     if (!isFlows) return;
+    if (host && label) similar.update(version, cluster);
     for (const part of [received, called, ...(host && label && !isBound() ? [cells] : [])]) part.update(version, cluster);
   }
 
-  const parts = [received, called, cells].map((it) => it.element);
+  const parts = [similar, received, called, cells].map((it) => it.element);
   return { element: el("div", {}, el("h1", {}, wanted), about, results, parts), update };
 }

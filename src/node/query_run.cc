@@ -73,12 +73,43 @@ QueryRun::Outcome QueryRun::run(std::shared_ptr<const serve::View> view,
     query::refuse_rows(effort_.policy());
   }
   if (const Version held = hold(); held != view_->info().version) prepare(held, plan);
-  query::Result rows = first_rows ? this->first_rows(order, *first_rows) : whole_result(order);
+  query::Result rows = first_rows ? this->first_rows(order, *first_rows, view_->info().nonzeros)
+                                  : whole_result(order);
   end(id_);
   return {view_, query_, std::move(rows)};
 } catch (const Error& error) {
+  fail(error);
+}
+
+std::shared_ptr<const serve::View> QueryRun::run_several(std::shared_ptr<const serve::View> view,
+                                                         const serve::QueryService::Plan& plan,
+                                                         Asker asker) try {
+  if (state_.roster.protocol() < kLevel8)
+    throw Error(Code::kConflict, "this needs every node to be upgraded first");
+  view_ = std::move(view);
+  prepare(state_.latest_version(), plan);
+  if (const Version held = hold(); held != view_->info().version) prepare(held, plan);
+  const query::Query scope = query_;
+  env_.unlocked([&] {
+    asker(scope, [&](const query::Question& question) {
+      query_ = question.query;
+      // An owner with no cell of this question is asked all the same, and so keeps its hold.
+      Tiles needed = tiles_for(query_, *placement_);
+      for (auto& [owner, tiles] : tiles_) tiles = std::move(needed[owner]);
+      return locked(env_, [&]() LOCKED {
+        return first_rows(question.order, question.most_rows, question.expected_rows);
+      });
+    });
+  });
   end(id_);
-  if (error.code() != Code::kGone) throw;
+  return view_;
+} catch (const Error& error) {
+  fail(error);
+}
+
+void QueryRun::fail(const Error& error) {
+  end(id_);
+  if (error.code() != Code::kGone) throw Error(error);
   // The history of a later version will be there.
   throw Error(Code::kUnavailable, "{}", error.what());
 }
@@ -92,9 +123,10 @@ void QueryRun::prepare(Version version, const serve::QueryService::Plan& plan) {
   }
   const Shared<ledger::Published> published = retained->second.published;
   if (version != view_->info().version) view_ = reads_.open(version, view_->staleness().confirmed);
+  placement_ = published->placement;
   env_.unlocked([&] {
     query_ = plan(*view_);
-    tiles_ = tiles_for(query_, *published->placement);
+    tiles_ = tiles_for(query_, *placement_);
   });
   check_ends(query_.ends, state_, effort_.policy());
   const bool needs_history = query_.times.first < published->figures.window_start;
@@ -168,14 +200,13 @@ query::Result QueryRun::whole_result(query::Order order) {
   });
 }
 
-query::Result QueryRun::first_rows(query::Order order, uint64_t count) {
+query::Result QueryRun::first_rows(query::Order order, uint64_t count, uint64_t expected_rows) {
   std::optional<query::Result> best(std::in_place, std::vector<Bytes>(), 1, 0, source_.memory());
-  const uint64_t cells = view_->info().nonzeros;
   const uint64_t most = effort_.policy().most_rows;
   const bool has_source = query::index_of_source(query_).has_value();
-  for (query::PartSizes sources(has_source ? cells : 0, most); sources.next();) {
+  for (query::PartSizes sources(has_source ? expected_rows : 0, most); sources.next();) {
     uint64_t rows_of_sources = 0;
-    for (query::PartSizes hashes(has_source ? 0 : cells, most); hashes.next();) {
+    for (query::PartSizes hashes(has_source ? 0 : expected_rows, most); hashes.next();) {
       query::Part part{*sources.next(), *hashes.next(), order, count};
       best->page(count - 1, 1).for_each([&](auto keys, const query::Total& total) {
         part.worst = {{keys.begin(), keys.end()}, size_by(order, total)};

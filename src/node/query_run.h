@@ -24,14 +24,22 @@ class QueryRun {
   Outcome run(std::shared_ptr<const serve::View> view, const serve::QueryService::Plan& plan,
               query::Order order, std::optional<uint64_t> first_rows);
 
+  // The same for several questions of one version, which `asker` puts without the lock. Each must
+  // narrow the plan's query, which it is given. Returns the view of that version.
+  using Asker = absl::FunctionRef<void(const query::Query&, query::Ask)>;
+  std::shared_ptr<const serve::View> run_several(std::shared_ptr<const serve::View> view,
+                                                 const serve::QueryService::Plan& plan,
+                                                 Asker asker);
+
  private:
   using Tiles = std::map<NodeId, std::vector<Range>>;
 
   void prepare(Version version, const serve::QueryService::Plan& plan);
   Version hold();
   void end(uint64_t id);
+  [[noreturn]] void fail(const Error& error);
   query::Result whole_result(query::Order order);
-  query::Result first_rows(query::Order order, uint64_t count);
+  query::Result first_rows(query::Order order, uint64_t count, uint64_t expected_rows);
   std::pair<query::Result, uint64_t> add_part(const query::Part& part, const query::Page& earlier);
   std::map<NodeId, RunQuery> requests(uint64_t id, Range positions);
   void add_rest(uint64_t id, NodeId owner, query::Page page, query::Tally& tally);
@@ -52,6 +60,7 @@ class QueryRun {
 
   std::shared_ptr<const serve::View> view_;
   query::Query query_;
+  Shared<partition::Placement> placement_;
   Tiles tiles_;
   std::shared_ptr<const ledger::HistoryView> history_;  // Null if the query needs none.
   std::set<NodeId> engaged_;  // The nodes that keep something for this try.

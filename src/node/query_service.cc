@@ -41,20 +41,27 @@ QueryService::QueryService(Reads& reads, MemoryWatch& memory, const Options& opt
 }
 
 // Call it without the lock.
-QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>& least,
-                                       const Plan& plan, query::Order order, query::Effort& effort,
-                                       std::optional<uint64_t> first_rows) {
+template <class Try>
+auto QueryService::with_patience(query::Effort& effort, Try one_try) {
   return locked(env_, [&]() LOCKED {
     for (const Time end = env_.now() + effort.policy().patience;; env_.sleep(kPause)) {
       effort.insist_on_client();
       try {
-        return QueryRun(reads_, source_, effort).run(least, plan, order, first_rows);
+        QueryRun run(reads_, source_, effort);
+        return one_try(run);
       } catch (const Error& error) {
         if (error.code() != Code::kUnavailable || env_.now() > end) throw;
         effort.note_delay();
       }
     }
   });
+}
+
+QueryRun::Outcome QueryService::gather(const std::shared_ptr<const serve::View>& least,
+                                       const Plan& plan, query::Order order, query::Effort& effort,
+                                       std::optional<uint64_t> first_rows) {
+  return with_patience(
+      effort, [&](QueryRun& run) LOCKED { return run.run(least, plan, order, first_rows); });
 }
 
 serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const Plan& plan,
@@ -113,6 +120,23 @@ serve::Decomposition QueryService::decompose(std::shared_ptr<const serve::View> 
     result = {
         view, query.times,
         decompose::decompose(std::move(cells), query.boxes, request, source_.memory(), effort)};
+  };
+  engine::run_together(env_, 1, work, Priority::kBackground);
+  return result;
+}
+
+serve::SimilarHosts QueryService::similar(std::shared_ptr<const serve::View> least,
+                                          const Plan& plan, Key host, size_t top,
+                                          const Abandoned& is_abandoned) {
+  serve::SimilarHosts result;
+  const auto search = [&](const query::Query& scope, query::Ask ask) {
+    result.hosts = query::find_similar(host, top, scope, ask, policy());
+  };
+  const auto work = [&](size_t) {
+    query::Effort effort = source_.effort();
+    effort.watch_client(is_abandoned);
+    result.view = with_patience(
+        effort, [&](QueryRun& run) LOCKED { return run.run_several(least, plan, search); });
   };
   engine::run_together(env_, 1, work, Priority::kBackground);
   return result;

@@ -30,6 +30,8 @@ class QueryService final : public serve::QueryService {
   serve::Decomposition decompose(std::shared_ptr<const serve::View> least, const Plan& plan,
                                  const decompose::Request& request,
                                  const Abandoned& is_abandoned) override;
+  serve::SimilarHosts similar(std::shared_ptr<const serve::View> least, const Plan& plan, Key host,
+                              size_t top, const Abandoned& is_abandoned) override;
   query::Policy policy() const override { return source_.policy(); }
   flows::Sites sites() override;
 
@@ -42,6 +44,8 @@ class QueryService final : public serve::QueryService {
     bool is_whole = true;  // Otherwise these are only the first rows.
   };
 
+  template <class Try>
+  auto with_patience(query::Effort& effort, Try one_try);
   QueryRun::Outcome gather(const std::shared_ptr<const serve::View>& least, const Plan& plan,
                            query::Order order, query::Effort& effort,
                            std::optional<uint64_t> first_rows = {});

@@ -35,6 +35,8 @@ struct Policy {
   size_t most_findings = 10'000;
   size_t most_finding_ranges = 500'000;
 
+  uint64_t similar_cells = 250'000;  // On the targets of a host whose likes are sought.
+
   // Over time, queries take at most this share of a node's threads. After a rest they may take all
   // threads for a burst. They stop to check after each slice.
   double core_share = 0.5;

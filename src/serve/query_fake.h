@@ -24,6 +24,11 @@ class FakeQueries final : public QueryService {
     return {least, plan(*least).times};
   }
 
+  SimilarHosts similar(std::shared_ptr<const View> least, const Plan& /*plan*/, Key /*host*/,
+                       size_t /*top*/, const Abandoned& /*is_abandoned*/) override {
+    return {least};
+  }
+
   query::Policy policy() const override { return {}; }
   flows::Sites sites() override { return {}; }
 };

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "decompose/decompose.h"
-#include "query/result.h"
+#include "query/similar.h"
 #include "serve/view.h"
 
 namespace tidecp::serve {
@@ -38,6 +38,11 @@ struct Decomposition {
   decompose::Model model;
 };
 
+struct SimilarHosts {
+  std::shared_ptr<const View> view;
+  std::vector<query::SimilarHost> hosts;
+};
+
 class QueryService {
  public:
   // Gives the query for a version, whose sites, window and findings it may depend on. Its last call
@@ -64,6 +69,10 @@ class QueryService {
   virtual Decomposition decompose(std::shared_ptr<const View> least, const Plan& plan,
                                   const decompose::Request& request,
                                   const Abandoned& is_abandoned) = 0;
+
+  // Among the cells of the plan's query. The tensor must be of flows.
+  virtual SimilarHosts similar(std::shared_ptr<const View> least, const Plan& plan, Key host,
+                               size_t top, const Abandoned& is_abandoned) = 0;
 
   virtual query::Policy policy() const = 0;
 

@@ -60,6 +60,7 @@ Routes finding_routes(const Services& services);
 Routes pattern_routes(const Services& services);
 Routes known_good_routes(const Services& services);
 Routes query_routes(const Services& services);
+Routes similar_routes(const Services& services);
 Routes decompose_routes(const Services& services);
 Routes cluster_routes(const Services& services, const os::Tls* tls);  // Null for none.
 Routes access_routes(const Services& services, bool has_credentials);

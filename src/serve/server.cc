@@ -28,7 +28,7 @@ class Server::Impl {
         std::back_inserter(routes_));
     for (const auto routes_of : {version_routes, factor_routes, component_routes, hour_routes,
                                  finding_routes, pattern_routes, known_good_routes, query_routes,
-                                 decompose_routes, sensor_routes, backup_routes}) {
+                                 similar_routes, decompose_routes, sensor_routes, backup_routes}) {
       std::ranges::move(routes_of(services), std::back_inserter(routes_));
     }
     std::ranges::move(network_routes(services, options.maxmind), std::back_inserter(routes_));

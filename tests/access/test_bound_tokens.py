@@ -46,6 +46,7 @@ NARROWED = {
     *(f"POST /v1/{it}" for it in ("query", "decompose", "hosts", "known-good")),
     "GET /v1/versions/{version}/patterns",
     "DELETE /v1/session",
+    "GET /v1/hosts/{address}/similar",
     "PATCH /v1/findings/{id}",
     "PUT /v1/batches/{producer}/{seq}",
 }
@@ -146,6 +147,13 @@ def test_no_route_shows_another_site(provider: Provider) -> None:
                     told = reply.text.replace('"producer": "south:1", "admitted": [], "receipts": []', "")
                     assert not OF_OTHERS.search(told), (method, path, body, reply.text)
     assert served == NARROWED
+
+
+def test_similar_hosts_are_those_that_the_token_may_see(provider: Provider) -> None:
+    host = "10.1.0.5@north"
+    assert {it["label"] for it in provider.client(provider.admin).similar(host)} == {"10.77.0.5@south", "172.31.0.5"}
+    assert provider.client(provider.north).similar(host) == []
+    assert provider.ask("GET", f"/v1/hosts/{host}/similar", token=provider.south).status == 403
 
 
 def test_a_shared_finding_has_only_the_sites_own_part(provider: Provider) -> None:

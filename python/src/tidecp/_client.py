@@ -201,6 +201,12 @@ class Client:
         parts = (texts[first : first + _HOSTS_AT_ONCE] for first in range(0, len(texts), _HOSTS_AT_ONCE))
         return [it for part in parts for it in self._ask("/v1/hosts", {"hosts": part}, 0)["hosts"]]
 
+    def similar(self, address: object, *, top: int = 20, min_version: int = 0) -> list[dict[str, Any]]:
+        """The sources that behave like a host, best first. Each has a `label`, a `score` and its `shared` targets."""
+        if min_version:
+            self._await_version(min_version)
+        return list(self.get(f"/v1/hosts/{quote(str(address), safe='')}/similar?top={top:d}")["similar"])
+
     def events(
         self, after: int = 0, *, follow: bool = False, **filters: str | float | Sequence[str]
     ) -> Iterator[dict[str, Any]]:

@@ -1,0 +1,311 @@
+#include "query/similar.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cmath>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "flows/schema.h"
+#include "flows/sites.h"
+#include "query/boxes.h"
+
+namespace tidecp::query {
+namespace {
+
+using flows::kDst;
+using flows::KeyRange;
+using flows::KeyRanges;
+using flows::kHour;
+using flows::kPort;
+using flows::kSrc;
+
+constexpr size_t kMostOwnCells = 20'000;  // Those with the most flows.
+constexpr size_t kLeastNetworkHosts = 8;
+constexpr size_t kMostNetworks = 4;  // Each costs a pass over the cells.
+constexpr size_t kMostCandidates = 2000;
+constexpr size_t kMostShared = 3;
+
+struct Cell {
+  Key src, dst, port, hour;
+  double flows = 0;
+};
+
+void for_each_cell(const Result& rows, absl::FunctionRef<void(const Cell&)> visit) {
+  rows.page(0, rows.size()).for_each([&](std::span<const Key> keys, const Total& total) {
+    const double flows = total.count.value() + total.unsure.value();
+    if (flows > 0) visit({keys[kSrc], keys[kDst], keys[kPort], keys[kHour], flows});
+  });
+}
+
+// A /16 of IPv4, or a /64 of IPv6. A hashed key does not tell its network.
+KeyRange network_of(Key host) {
+  if (flows::is_hashed(host)) return {host, host};
+  const uint64_t free_bits = flows::is_ipv4({0, host.low}) ? 0xffff : UINT64_MAX;
+  return {{host.high, host.low & ~free_bits}, {host.high, host.low | free_bits}};
+}
+
+KeyRanges only(Key key) { return {{key, key}}; }
+
+// How a source's flows on one target are spread over the labels of one mode.
+class Spread {
+ public:
+  void add(Key label, double flows) { flows_[label] += flows; }
+
+  // The weighted Jaccard index, of log1p of the flows.
+  double overlap(const Spread& other, double other_sum) const {
+    double common = 0;
+    for (const auto& [label, flows] : flows_) {
+      const auto found = other.flows_.find(label);
+      if (found != other.flows_.end()) common += std::log1p(std::min(flows, found->second));
+    }
+    return common / (sum() + other_sum - common);
+  }
+
+  double sum() const {
+    double sum = 0;
+    for (const double flows : std::views::values(flows_)) sum += std::log1p(flows);
+    return sum;
+  }
+
+ private:
+  std::map<Key, double> flows_;  // Ordered, so that every node rounds alike.
+};
+
+// What one source does on one target.
+struct Behaviour {
+  double flows = 0;
+  Spread places;  // The ports of a destination, or the hosts of a network.
+  Spread hours;
+
+  void add(const Target& target, const Cell& cell) {
+    flows += cell.flows;
+    places.add(target.port ? cell.dst : cell.port, cell.flows);
+    hours.add(cell.hour, cell.flows);
+  }
+};
+
+struct Feature {
+  Target target;
+  uint64_t cells = 0;    // Of all sources.
+  uint64_t sources = 0;  // The host is one.
+  Behaviour own;
+  double own_places = 0;  // The sums of its spreads.
+  double own_hours = 0;
+  double weight = 0;
+
+  // To have the target counts for a third, and so do the same places and the same hours.
+  double likeness(const Behaviour& other) const {
+    return (1 + other.places.overlap(own.places, own_places) +
+            other.hours.overlap(own.hours, own_hours)) /
+           3;
+  }
+};
+
+// Leaves the best, in order.
+void keep_best(std::vector<SimilarHost>& hosts, size_t most) {
+  std::ranges::sort(hosts, {}, [](const SimilarHost& it) { return std::pair(-it.score, it.host); });
+  hosts.resize(std::min(hosts.size(), most));
+}
+
+class Search {
+ public:
+  Search(Key host, const Query& scope, Ask ask, const Policy& policy)
+      : host_(host),
+        scope_(scope),
+        ask_(ask),
+        budget_(std::min(policy.similar_cells, policy.most_rows / 4)) {}
+
+  std::vector<SimilarHost> run(size_t top) {
+    Query own = where(kSrc, only(host_), {kSrc, kDst, kPort, kHour});
+    for_each_cell(ask_({std::move(own), Order::kCount, std::min(kMostOwnCells, budget_)}),
+                  [&](const Cell& cell) { own_.push_back(cell); });
+    if (own_.empty()) return {};
+    choose_networks();
+    choose_destinations();
+    const Result cells = read_targets();
+    weigh(cells);
+    std::vector<SimilarHost> hosts = score(cells);
+    discount_busy(hosts);
+    keep_best(hosts, top);
+    return hosts;
+  }
+
+ private:
+  Query where(int mode, const KeyRanges& keys, std::vector<uint8_t> group_by) const {
+    Query query = scope_;
+    query.narrow(mode, keys);
+    query.group_by = std::move(group_by);
+    return query;
+  }
+
+  // How many cells each of these hosts has as that mode, in the order of the hosts.
+  std::map<Key, uint64_t> count_cells(int mode, std::vector<KeyRange> hosts) const {
+    const size_t most = hosts.size();
+    std::map<Key, uint64_t> counts;
+    if (most == 0) return counts;
+    const Query query = where(mode, KeyRanges(std::move(hosts)), {static_cast<uint8_t>(mode)});
+    ask_({query, Order::kLabels, most}).page(0, most).for_each([&](auto keys, const Total& total) {
+      counts[keys[0]] = std::max<int64_t>(total.cells, 1);
+    });
+    return counts;
+  }
+
+  void add_feature(Target target, uint64_t cells) {
+    (target.port ? networks_[{target.hosts.first, *target.port}]
+                 : destinations_[target.hosts.first]) = features_.size();
+    features_.push_back({target, cells});
+    chosen_cells_ += cells;
+  }
+
+  std::optional<size_t> feature_of(const Cell& cell) const {
+    const auto network = networks_.find({network_of(cell.dst).first, cell.port});
+    if (network != networks_.end()) return network->second;
+    const auto destination = destinations_.find(cell.dst);
+    return destination == destinations_.end() ? std::nullopt : std::optional(destination->second);
+  }
+
+  // Bots that share out a network have no destination in common.
+  void choose_networks() {
+    std::map<std::pair<Key, Key>, std::set<Key>> called;
+    for (const Cell& cell : own_) called[{network_of(cell.dst).first, cell.port}].insert(cell.dst);
+    std::vector<std::pair<size_t, Target>> wide;
+    for (const auto& [where, hosts] : called) {
+      if (hosts.size() >= kLeastNetworkHosts)
+        wide.emplace_back(hosts.size(), Target{network_of(*hosts.begin()), where.second});
+    }
+    std::ranges::stable_sort(wide, std::greater(), &std::pair<size_t, Target>::first);
+    for (const Target& target : wide | std::views::values | std::views::take(kMostNetworks)) {
+      Query query = where(kDst, {target.hosts}, {kPort});
+      query.narrow(kPort, only(*target.port));
+      ask_({query, Order::kLabels, 1}).page(0, 1).for_each([&](auto, const Total& total) {
+        if (chosen_cells_ + total.cells <= budget_ / 2) add_feature(target, total.cells);
+      });
+    }
+  }
+
+  // The rarest first. A host whose only destination is busy, as in a flood, still gets that one.
+  void choose_destinations() {
+    std::set<Key> hosts;
+    for (const Cell& cell : own_) {
+      if (!feature_of(cell)) hosts.insert(cell.dst);
+    }
+    std::vector<KeyRange> ranges;
+    ranges.reserve(hosts.size());
+    for (const Key host : hosts) ranges.push_back({host, host});
+    std::vector<std::pair<uint64_t, Key>> rarest;
+    for (const auto& [host, cells] : count_cells(kDst, std::move(ranges)))
+      rarest.emplace_back(cells, host);
+    std::ranges::sort(rarest);
+    for (const auto& [cells, host] : rarest) {
+      if (chosen_cells_ + cells > budget_ && !features_.empty()) break;
+      add_feature({{host, host}}, cells);
+    }
+  }
+
+  // In the order of their sources.
+  Result read_targets() const {
+    const KeyRanges any{{Key(), Key{UINT64_MAX, UINT64_MAX}}};
+    std::vector<Box> boxes;
+    std::vector<KeyRange> destinations;
+    for (const Feature& feature : features_) {
+      const auto& [hosts, port] = feature.target;
+      port ? boxes.push_back({any, {hosts}, only(*port), any}) : destinations.push_back(hosts);
+    }
+    const KeyRanges hosts(std::move(destinations));
+    Query query = scope_;
+    query.group_by = {kSrc, kDst, kPort, kHour};
+    if (boxes.empty()) {
+      query.narrow(kDst, hosts);
+    } else {
+      if (!hosts.all().empty()) boxes.push_back({any, hosts, any, any});
+      keep_to(std::move(boxes), kHour + 1, query);
+    }
+    return ask_({std::move(query), Order::kLabels, budget_, chosen_cells_});
+  }
+
+  // Visits each other source with what it does on each feature.
+  using Behaviours = std::map<size_t, Behaviour>;
+  void for_each_source(const Result& cells,
+                       absl::FunctionRef<void(Key, const Behaviours&)> visit) const {
+    Key source;
+    Behaviours behaviours;
+    for_each_cell(cells, [&](const Cell& cell) {
+      const std::optional<size_t> feature = feature_of(cell);
+      if (cell.src == host_ || !feature) return;
+      if (cell.src != source && !behaviours.empty()) visit(source, std::exchange(behaviours, {}));
+      source = cell.src;
+      behaviours[*feature].add(features_[*feature].target, cell);
+    });
+    if (!behaviours.empty()) visit(source, behaviours);
+  }
+
+  // The weights add up to 1. A target is rare if few of the sources that were read have it.
+  void weigh(const Result& cells) {
+    for (const Cell& cell : own_) {
+      if (const auto it = feature_of(cell)) features_[*it].own.add(features_[*it].target, cell);
+    }
+    double sources = 1;
+    for_each_source(cells, [&](Key, const Behaviours& behaviours) {
+      ++sources;
+      for (const size_t feature : std::views::keys(behaviours)) ++features_[feature].sources;
+    });
+    double sum = 0;
+    for (Feature& it : features_) {
+      it.own_places = it.own.places.sum();
+      it.own_hours = it.own.hours.sum();
+      const double tf_idf = std::log1p(it.own.flows) * std::log1p(sources / ++it.sources);
+      sum += it.weight = tf_idf * tf_idf;
+    }
+    for (Feature& it : features_) it.weight /= sum;
+  }
+
+  std::vector<SimilarHost> score(const Result& cells) const {
+    std::vector<SimilarHost> hosts;
+    for_each_source(cells, [&](Key source, const Behaviours& behaviours) {
+      SimilarHost& host = hosts.emplace_back(SimilarHost{source});
+      std::vector<std::pair<double, size_t>> parts;
+      for (const auto& [place, behaviour] : behaviours) {
+        const double part = features_[place].weight * features_[place].likeness(behaviour);
+        host.score += part;
+        parts.emplace_back(-part, place);
+      }
+      std::ranges::sort(parts);
+      for (const size_t place : parts | std::views::values | std::views::take(kMostShared))
+        host.shared.push_back(features_[place].target);
+      if (hosts.size() == 2 * kMostCandidates) keep_best(hosts, kMostCandidates);
+    });
+    keep_best(hosts, kMostCandidates);
+    return hosts;
+  }
+
+  // A proxy has something in common with everyone. This is what a cosine would do to it.
+  void discount_busy(std::vector<SimilarHost>& hosts) const {
+    if (hosts.empty()) return;
+    std::vector<KeyRange> ranges{{host_, host_}};
+    for (const SimilarHost& it : hosts) ranges.push_back({it.host, it.host});
+    std::map<Key, uint64_t> cells = count_cells(kSrc, std::move(ranges));
+    const auto own = static_cast<double>(cells[host_]);
+    for (SimilarHost& it : hosts) it.score *= std::sqrt(std::min(own / cells[it.host], 1.0));
+  }
+
+  const Key host_;
+  const Query& scope_;
+  const Ask ask_;
+  const uint64_t budget_;  // Of the cells on all targets.
+  std::vector<Cell> own_;
+  std::vector<Feature> features_;
+  uint64_t chosen_cells_ = 0;
+  absl::flat_hash_map<std::pair<Key, Key>, size_t> networks_;  // Places among the features.
+  absl::flat_hash_map<Key, size_t> destinations_;
+};
+
+}  // namespace
+
+std::vector<SimilarHost> find_similar(Key host, size_t top, const Query& scope, Ask ask,
+                                      const Policy& policy) {
+  return Search(host, scope, ask, policy).run(top);
+}
+
+}  // namespace tidecp::query
