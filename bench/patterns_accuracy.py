@@ -10,6 +10,7 @@ as sources and as destinations. A host is an attack's if over half of those fibr
 import argparse
 import json
 import math
+import random
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,7 @@ from statistics import mean
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from findings_accuracy import Document, call
 
+from promises.transport import Transport
 from support.local_cluster import await_publication, local_cluster, tidecp
 from support.trial import TIDECP
 
@@ -29,12 +31,19 @@ ATTACKS = ("port_scan", "host_scan", "beacon", "distributed_scan", "other_attack
 SIZES = {"src": "sources", "dst": "destinations", "port": "ports"}
 DAY, HOUR = 86_400, 3600
 LISTED, FIRST = 1000, 20
+SCATTERED = {
+    "12 hours": (12, 12),
+    "3 hours": (3, 12),
+    "slow": (20, 1),
+    "always": (1000, 12),
+}  # Hours, and flows in each.
 Owners = list[int | None]  # For each place in a ranking, the campaign that most of it belongs to.
 
 
 class Truth:
     def __init__(self, campaigns: list[Document], last_day: int) -> None:
         self.campaigns = [it for it in campaigns if "port" in it]
+        self.first_hour: int = campaigns[0]["first_hour"]
         self.last_day = last_day
         # The truth cuts long lists short, and then the other modes decide.
         self.labels = [
@@ -105,11 +114,27 @@ def settled_patterns(url: str) -> list[Document]:
     return patterns
 
 
-def count_fellows(url: str, truth: Truth, fellows: defaultdict[str, list[int]]) -> None:
-    for attack in (truth.campaigns[number] for number in truth.attacks):
-        for bot in attack["src"][:3] if attack["sources"] > 10 else ():
+def plant_scattered_botnets(url: str, truth: Truth) -> list[tuple[str, list[str]]]:
+    """The stream's own bots are neighbours, which also share services. These have only their controller in common."""
+    desks = sorted({host for it in truth.campaigns if it.get("name") in ("fleet", "update") for host in it["src"]})
+    random.Random(0).shuffle(desks)
+    botnets = []
+    for number, (name, (hours, flows)) in enumerate(SCATTERED.items()):
+        bots = desks[number :: len(SCATTERED)][:30]
+        times = range(max(truth.last_day + DAY - hours * HOUR, truth.first_hour), truth.last_day + DAY, HOUR)
+        rows = "".join(f"{bot},192.0.2.{number},443,{hour},{flows}\n" for bot in bots for hour in times)
+        Transport().request("PUT", f"{url}/v1/batches/bots/{number}", f"src,dst,port,ts,count\n{rows}")
+        botnets.append((name, bots))
+    await_publication(url)
+    return botnets
+
+
+def count_fellows(url: str, botnets: Iterable[tuple[str, list[str]]], fellows: defaultdict[str, list[int]]) -> None:
+    for name, bots in botnets:
+        # A few members of a flood never take part.
+        for bot in (it for it in bots[:: len(bots) // 10] if call(f"{url}/v1/hosts/{it}/cells?limit=1")["cells"]):
             similar = call(f"{url}/v1/hosts/{bot}/similar?top=10")["similar"]
-            fellows[attack["name"]].append(sum(it["label"] in attack["src"] for it in similar))
+            fellows[name].append(sum(it["label"] in bots for it in similar))
 
 
 class Score:
@@ -156,6 +181,7 @@ def main() -> None:
     options = parser.parse_args()
     scores: defaultdict[str, Score] = defaultdict(Score)
     fellows: defaultdict[str, list[int]] = defaultdict(list)
+    scattered: defaultdict[str, list[int]] = defaultdict(list)
     hours = 24 * options.days
     for seed in options.seeds:
         stream = ["--scenario", "hunt", "--seed", seed, "--entries", options.hour_entries * hours, "--hours", hours]
@@ -170,14 +196,17 @@ def main() -> None:
                 if "patterns" in options.methods:
                     scores["patterns"].add(truth, list(map(truth.owner_of_pattern, settled_patterns(url))))
                 if "similar" in options.methods:
-                    count_fellows(url, truth, fellows)
+                    attacks = (truth.campaigns[number] for number in truth.attacks)
+                    count_fellows(url, [(it["name"], it["src"]) for it in attacks if it["sources"] > 10], fellows)
+                    count_fellows(url, plant_scattered_botnets(url, truth), scattered)
         if "new-fibres" in options.methods:
             scores["new fibres"].add(truth, rank_by_new_fibres(stream, truth))
     if scores:
         report(scores)
-    if fellows:
-        print(f"Fellow bots among a bot's ten most similar: {mean(mean(it) for it in fellows.values()):.1f}")
-        print("  " + ", ".join(f"{name} {mean(counts):.1f}" for name, counts in sorted(fellows.items())))
+    for title, counts in ("Fellow bots among a bot's ten most similar", fellows), ("The same if scattered", scattered):
+        if counts:
+            each = ", ".join(f"{name} {mean(it):.1f}" for name, it in sorted(counts.items()))
+            print(f"{title}: {mean(mean(it) for it in counts.values()):.1f} ({each})")
 
 
 if __name__ == "__main__":

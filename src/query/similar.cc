@@ -27,6 +27,10 @@ constexpr size_t kMostNetworks = 4;  // Each costs a pass over the cells.
 constexpr size_t kMostCandidates = 2000;
 constexpr size_t kMostShared = 3;
 
+// A target that was called in this first share of the host's time is old, and counts for less.
+constexpr double kSettlingShare = 0.1;
+constexpr double kOldTargetWeight = 0.3;
+
 struct Cell {
   Key src, dst, port, hour;
   double flows = 0;
@@ -63,6 +67,8 @@ class Spread {
     return common / (sum() + other_sum - common);
   }
 
+  Key first() const { return flows_.begin()->first; }
+
   double sum() const {
     double sum = 0;
     for (const double flows : std::views::values(flows_)) sum += std::log1p(flows);
@@ -86,6 +92,9 @@ struct Behaviour {
   }
 };
 
+// The least hashes of a set. Sets that are much alike mostly have the same.
+using Signature = std::pair<uint64_t, uint64_t>;
+
 struct Feature {
   Target target;
   uint64_t cells = 0;    // Of all sources.
@@ -94,6 +103,14 @@ struct Feature {
   double own_places = 0;  // The sums of its spreads.
   double own_hours = 0;
   double weight = 0;
+  uint64_t first_hour = UINT64_MAX;
+  Signature callers{UINT64_MAX, UINT64_MAX};
+
+  void note(Key source, const Behaviour& behaviour) {
+    ++sources;
+    first_hour = std::min(first_hour, behaviour.hours.first().low);
+    callers = {std::min(callers.first, hash(source, 1)), std::min(callers.second, hash(source, 2))};
+  }
 
   // To have the target counts for a third, and so do the same places and the same hours.
   double likeness(const Behaviour& other) const {
@@ -241,22 +258,35 @@ class Search {
     if (!behaviours.empty()) visit(source, behaviours);
   }
 
-  // The weights add up to 1. A target is rare if few of the sources that were read have it.
+  // A target is rare if few of the sources that were read have it. Those with the same callers,
+  // such as the servers of one service, share one weight. The weights add up to 1.
   void weigh(const Result& cells) {
+    uint64_t start = UINT64_MAX;
+    uint64_t end = 0;
     for (const Cell& cell : own_) {
+      start = std::min(start, cell.hour.low);
+      end = std::max(end, cell.hour.low);
       if (const auto it = feature_of(cell)) features_[*it].own.add(features_[*it].target, cell);
     }
     double sources = 1;
-    for_each_source(cells, [&](Key, const Behaviours& behaviours) {
+    for_each_source(cells, [&](Key source, const Behaviours& behaviours) {
       ++sources;
-      for (const size_t feature : std::views::keys(behaviours)) ++features_[feature].sources;
+      for (const auto& [feature, behaviour] : behaviours)
+        features_[feature].note(source, behaviour);
     });
-    double sum = 0;
+    absl::flat_hash_map<Signature, size_t> alike;
     for (Feature& it : features_) {
       it.own_places = it.own.places.sum();
       it.own_hours = it.own.hours.sum();
-      const double tf_idf = std::log1p(it.own.flows) * std::log1p(sources / ++it.sources);
-      sum += it.weight = tf_idf * tf_idf;
+      it.note(host_, it.own);
+      ++alike[it.callers];
+    }
+    double sum = 0;
+    for (Feature& it : features_) {
+      const double tf_idf = std::log1p(it.own.flows) * std::log1p(sources / it.sources);
+      const double lateness = (std::max(it.first_hour, start) - start) / (end - start + 1.0);
+      const double novelty = std::clamp(lateness / kSettlingShare, kOldTargetWeight, 1.0);
+      sum += it.weight = tf_idf * tf_idf * novelty / alike[it.callers];
     }
     for (Feature& it : features_) it.weight /= sum;
   }
