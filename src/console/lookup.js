@@ -6,6 +6,7 @@ import { card, caveat, el, empty, show, table } from "./dom.js";
 import { PAGE, findingsTable } from "./findings.js";
 import { badgesOf, cancelledBadge, componentLink, count, labels, modeTitle, real } from "./format.js";
 import { hostFigures } from "./hosts.js";
+import { patternsCard } from "./novelty.js";
 import { meter } from "./plots.js";
 import { allStored, queryCard, queryLink } from "./query.js";
 import { similarCard } from "./similar.js";
@@ -132,7 +133,8 @@ export function lookupPage(refresh, wanted) {
     const isFlows = cluster.bin_seconds > 0;
     const inModel = (label !== null || !isFlows) && !isBound() ? await modelCards(version, cluster, label ?? wanted, filter) : [];
     show(about, isFlows && host && !host.includes("/") && (await hostFigures(host)));
-    show(results, isFlows && (await findingCards(version, cluster, filter)), inModel);
+    const named = isFlows && (await Promise.all([findingCards(version, cluster, filter), patternsCard(version, cluster, filter)]));
+    show(results, named, inModel);
     if (!isFlows) return;
     if (host && label) similar.update(version, cluster);
     for (const part of [received, called, ...(host && label && !isBound() ? [cells] : [])]) part.update(version, cluster);

@@ -14,6 +14,7 @@ import { forgetHosts } from "./hosts.js";
 import { knownGoodPage } from "./known_good.js";
 import { lookupPage } from "./lookup.js";
 import { nodesPage } from "./nodes.js";
+import { noveltyPage } from "./novelty.js";
 import { queryPage } from "./query.js";
 import { goTo, readAgain } from "./reading.js";
 import { finishSignIn, isOffered, startSignIn } from "./sign_in.js";
@@ -61,6 +62,7 @@ function route() {
     ["findings", argument ? findingPage : findingsPage],
     ["known-good", knownGoodPage],
     ["lookup", lookupPage],
+    ["new", noveltyPage],
     ["nodes", nodesPage],
     ["patterns", patternsPage],
     ["query", queryPage],

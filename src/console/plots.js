@@ -45,6 +45,18 @@ export function activityStrip(hours, { places, length }, style) {
   return svg("svg", shape, title, hours.map(mark));
 }
 
+// The same with a height for each bin.
+export function smallTimePlot(points, { places, length }) {
+  const width = Math.max(1, length / 100);
+  const peak = Math.max(...points.map((it) => it.value));
+  const column = ({ label: hour, value }) => {
+    const height = Math.max(value / peak, 0.1);
+    const box = { x: Math.min(places.get(hour), length - width), y: 1 - height, width, height };
+    return svg("rect", box, svg("title", {}, time(hour)));
+  };
+  return svg("svg", { class: "strip tall", viewBox: `0 0 ${length} 1`, preserveAspectRatio: "none", role: "img" }, points.map(column));
+}
+
 // One column per bin. Bins without any flow are left out, and a dashed line stands for them.
 export function timePlot(points, binSeconds, format = (value) => value.toFixed(2)) {
   const [width, height, left, top, bottom] = [1200, 190, 48, 10, 26];

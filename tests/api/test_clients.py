@@ -139,8 +139,8 @@ def test_an_export_replaces_all_of_an_earlier_one_and_nothing_else(cluster: Clus
     tidecp("export", "--url", cluster.urls[0], "--format", "npy", tmp_path)
     assert (tmp_path / "src.csv").read_text() == "mine"
     tidecp("export", "--url", cluster.urls[0], "--format", "csv", tmp_path)
-    tables = [f"{name}.csv" for name in ("src", "dst", "port", "hour", "weights", "notes")]
-    assert sorted(os.listdir(tmp_path)) == sorted(["version.json", *tables])
+    tables = [f"{name}.csv" for name in ("src", "dst", "port", "hour", "weights", "patterns", "notes")]
+    assert sorted(os.listdir(tmp_path)) == sorted(["version.json", "patterns.json", *tables])
 
 
 def test_a_second_export_into_a_folder_is_refused(cluster: Cluster, tmp_path: Path, held: ExitStack) -> None:

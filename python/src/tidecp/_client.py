@@ -18,11 +18,13 @@ from numpy.typing import ArrayLike, NDArray
 
 from ._batch import Columns, encode
 from ._networks import csv_of, rows_of
+from ._patterns import Patterns, patterns_of
 from ._query import Result, body_of
 from ._transport import Error, Transport
 
 _PAGE_ROWS = 10_000
 _HOSTS_AT_ONCE = 500
+_PATTERN_LABELS = 1000  # More than any pattern keeps.
 
 
 @dataclass(frozen=True)
@@ -116,13 +118,11 @@ class Client:
 
     def findings(self, **filters: str | float | Sequence[str]) -> list[dict[str, Any]]:
         """The latest version's findings that pass the filters, best first: findings(site="north", min_score=0.5)."""
-        found: list[dict[str, Any]] = []
-        version, offset = "latest", 0
-        while offset is not None:
-            page = self.get(f"/v1/versions/{version}/findings?{urlencode({**_arguments(filters), 'offset': offset})}")
-            found += page["findings"]
-            version, offset = page["version"], page["next"]
-        return found
+        return self._list("findings", filters)[1]
+
+    def patterns(self, **filters: str | float | Sequence[str]) -> Patterns:
+        """What is new in the latest version, best first, as sparse factors. It takes the filters of findings()."""
+        return patterns_of(*self._list("patterns", {"top": _PATTERN_LABELS, **filters}))
 
     def finding(self, finding: int) -> dict[str, Any]:
         """The finding with that id, current or ended, with its status, owner and notes."""
@@ -276,6 +276,16 @@ class Client:
         finally:
             with suppress(Error):  # It runs out by itself.
                 self._transport.request("DELETE", f"/v1/pins/{name}", None)
+
+    def _list(self, name: str, filters: Mapping[str, str | float | Sequence[str]]) -> tuple[int, list[dict[str, Any]]]:
+        """All pages of one of the latest version's lists, with that version."""
+        found: list[dict[str, Any]] = []
+        version, offset = "latest", 0
+        while offset is not None:
+            page = self.get(f"/v1/versions/{version}/{name}?{urlencode({**_arguments(filters), 'offset': offset})}")
+            found += page[name]
+            version, offset = page["version"], page["next"]
+        return int(version), found
 
     def _change_known_good(self, verb: str, **entry: object) -> None:
         self._change("POST", "/v1/known-good", {verb: body_of(entry)})

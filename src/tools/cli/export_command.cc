@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "serve/json.h"
 #include "serve/npy.h"
 #include "tools/cli/client_options.h"
 #include "tools/cli/export_folder.h"
@@ -14,6 +15,7 @@ namespace tidecp::cli {
 namespace {
 
 namespace fs = std::filesystem;
+namespace json = boost::json;
 
 struct ExportOptions {
   ClientOptions client;
@@ -48,6 +50,38 @@ Bytes weights_npy(const std::vector<Component>& components) {
 Bytes weights_csv(const std::vector<Component>& components) {
   Bytes text = "component,weight\n";
   for (const auto& [id, weight] : components) text += fmt::format("{},{}\n", id, weight);
+  return text;
+}
+
+// Nothing if the node is of an earlier release, or the version has lost them.
+std::optional<json::array> read_patterns(client::Cluster& cluster, const std::string& version) try {
+  json::array patterns;
+  for (json::value next = 0; !next.is_null();) {
+    const json::value page = cluster.get_json(
+        fmt::format("/v1/versions/{}/patterns?top=1000&offset={}", version, plain(next)));
+    std::ranges::copy(page.at("patterns").as_array(), std::back_inserter(patterns));
+    next = page.at("next");
+  }
+  return patterns;
+} catch (const Error& error) {
+  if (error.code() != Code::kNotFound && error.code() != Code::kGone) throw;
+  fmt::print(stderr, "The export has no patterns: {}\n", error.what());
+  return std::nullopt;
+}
+
+// A row for each nonzero of their factors.
+Bytes patterns_csv(const json::array& patterns) {
+  Bytes text = "pattern,weight,mode,label,value\n";
+  const auto number = [](const json::value& it) { return it.to_number<float>(); };
+  for (const json::value& pattern : patterns) {
+    for (const auto& [mode, loadings] : pattern.at("top").as_object()) {
+      for (const json::value& it : loadings.as_array()) {
+        text +=
+            fmt::format("{},{},{},{},{}\n", plain(pattern.at("id")), number(pattern.at("weight")),
+                        std::string_view(mode), plain(it.at("label")), number(it.at("value")));
+      }
+    }
+  }
   return text;
 }
 
@@ -110,6 +144,10 @@ void run(const ExportOptions& options) {
     output.write("weights.csv", weights_csv(components));
     for (const std::string& mode : schema.mode_names()) downloads.push_back({mode, "csv", ".csv"});
   }
+  if (const auto patterns = schema.is_flows() ? read_patterns(cluster, version) : std::nullopt) {
+    output.write("patterns.json", serve::to_text(json::object{{"patterns", *patterns}}));
+    if (options.format != "npy") output.write("patterns.csv", patterns_csv(*patterns));
+  }
   download_all(downloads, cluster, version, output);
   output.commit();
   fmt::print("Wrote version {}, with {} components, to {}\n", version, components.size(),
@@ -120,8 +158,8 @@ void run(const ExportOptions& options) {
 
 void add_export_command(CLI::App& app) {
   auto options = std::make_shared<ExportOptions>();
-  CLI::App* command =
-      app.add_subcommand("export", "Write the latest version's weights and factors to files");
+  CLI::App* command = app.add_subcommand(
+      "export", "Write the latest version's weights, factors and patterns to files");
   options->client.add_to(*command)->required();
   command->add_option("dir,--out", options->dir, "The folder to write to")->required();
   command->add_option("--format", options->format, "Which files to write")

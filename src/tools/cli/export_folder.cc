@@ -15,7 +15,8 @@ namespace fs = std::filesystem;
 constexpr const char* kOldDocument = "version.json.old";
 
 bool is_exported(const std::string& name) {
-  static const std::regex kNames(R"((weights|src|dst|port|hour|mode\d)\.(csv|npy|labels\.txt))");
+  static const std::regex kNames(
+      R"((weights|src|dst|port|hour|mode\d)\.(csv|npy|labels\.txt)|patterns\.(csv|json))");
   return std::regex_match(name, kNames);
 }
 
