@@ -43,6 +43,12 @@ libjwt lets the token choose its algorithm, and checks no signature when it is g
 
 Keys are not cached. A sign-in already waits for the provider, and one more request does away with unknown key ids, refreshes and withdrawn keys. They are fetched only after the provider has taken the code. Sign-ins have 16 threads of their own, so a slow provider holds up nothing else.
 
+## The tests' provider
+
+Glewlwyd starts in about a second on an SQLite file, so the eight tests take 14 s on two cores. Its user info answered 401 to every token. We first blamed a key without an id, but it wants `access-token-duration` set, which it calls optional. Only a user with no groups showed that, since others never need the user info.
+
+The check of ID tokens ran 600,000 fuzzed inputs under AddressSanitizer with no fault. libjwt itself was not instrumented.
+
 ## What stands in the way
 
 - A group that is taken away counts until the session ends. Following it sooner needs refresh tokens in the ledger, or the provider's back-channel logout.
