@@ -94,7 +94,9 @@ bool Checks::before_round(const Step& /*step*/) {
   if (command_.probe == Action::kStart) start(probe_, Key());
   if (command_.probe == Action::kFinish) {
     const std::optional<Outcome> outcome = finish(probe_);
-    may_probe_ = outcome && !outcome->has_failed;
+    // Probes are samples, so trying on until one passes would overrule the one that did not.
+    may_probe_ = outcome && !outcome->has_failed &&
+                 outcome->checked.accounts.checked.changed == outcome->checked.accounts.now.changed;
   }
   return command_.check == Action::kFinish && finish_check();
 }
