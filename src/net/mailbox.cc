@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/side_ways.h"
+
 namespace tidecp::net {
 namespace {
 
@@ -150,7 +152,11 @@ void Mailbox::ping_awaited() {
       suspect_ = peer;
       return box_->end(fmt::format("node {} is silent", peer));
     }
-    office_.rpc().send(peer, Ping{team_, box_->awaited_step, lane_, box_->seen.contains(peer)});
+    Rpc& rpc = office_.rpc();
+    const Ping ping{team_, box_->awaited_step, lane_, box_->seen.contains(peer)};
+    rpc.send(peer, ping);
+    if (unanswered == 1 || ping.step == kNoStep) continue;
+    for (const Path& path : side_ways(rpc, *box_, peer)) rpc.router().send(peer, path, pack(ping));
   }
 }
 
