@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "net/side_ways.h"
-
 namespace tidecp::net {
 namespace {
 
@@ -152,11 +150,7 @@ void Mailbox::ping_awaited() {
       suspect_ = peer;
       return box_->end(fmt::format("node {} is silent", peer));
     }
-    Rpc& rpc = office_.rpc();
-    const Ping ping{team_, box_->awaited_step, lane_, box_->seen.contains(peer)};
-    rpc.send(peer, ping);
-    if (unanswered == 1 || ping.step == kNoStep) continue;
-    for (const Path& path : side_ways(rpc, *box_, peer)) rpc.router().send(peer, path, pack(ping));
+    office_.rpc().send(peer, Ping{team_, box_->awaited_step, lane_, box_->seen.contains(peer)});
   }
 }
 

@@ -1,7 +1,5 @@
 #include "net/post_office.h"
 
-#include "net/side_ways.h"
-
 namespace tidecp::net {
 namespace {
 
@@ -13,19 +11,6 @@ constexpr size_t kLargestCopyBytes = 16 << 10;
 void heard_from(Box& box, NodeId peer, bool joined) {
   if (joined) box.seen.insert(peer);
   if (const auto wait = box.awaited.find(peer); wait != box.awaited.end()) wait->second = 0;
-}
-
-const Bytes* find_copy(const Box& box, Step step, NodeId to) {
-  const auto copy = std::ranges::find_if(
-      box.copies, [&](const Box::Copy& one) { return one.step == step && one.to == to; });
-  return copy == box.copies.end() ? nullptr : &copy->message;
-}
-
-// A parcel that is too large to have a copy cannot come this way, so its sender stays silent.
-void answer_by_side(Rpc& rpc, const Box* box, NodeId from, const Path& back, const Ping& ping) {
-  if (box == nullptr || !box->joined || box->ended) return;
-  if (ping.step >= box->sent_before) return rpc.router().send(from, back, pack(Alive{ping.team, true}));
-  if (const Bytes* copy = find_copy(*box, ping.step, from)) rpc.router().send(from, back, *copy);
 }
 
 }  // namespace
@@ -50,10 +35,7 @@ void Box::keep_copy(Step step, NodeId to, const Bytes& message) {
 PostOffice::PostOffice(Rpc& rpc, size_t most_early_bytes)
     : rpc_(rpc), most_early_bytes_(most_early_bytes) {
   rpc.on_packed<Chunk>(std::bind_front(&PostOffice::store, this));
-  rpc.on_routed<Ping>([this](NodeId from, const Path& back, const Ping& ping) {
-    if (back.manner != Manner::kKnocking) return answer(from, ping);
-    answer_by_side(rpc_, find(ping.team), from, back, ping);
-  });
+  rpc.on<Ping>(std::bind_front(&PostOffice::answer, this));
   rpc.on<Alive>([this](NodeId from, const Alive& alive) {
     if (Box* box = find(alive.team)) heard_from(*box, from, alive.joined);
   });
@@ -143,9 +125,11 @@ void PostOffice::answer(NodeId from, const Ping& ping) {
   const bool sent = joined && ping.step < box->sent_before;
   // The parcel may be lost, or stuck on a lossy link that has since been given a way round. The
   // copy travels just ahead of the word that would otherwise end the team.
-  if (const Bytes* copy = sent ? find_copy(*box, ping.step, from) : nullptr) {
-    rpc_.router().send(from, {ping.lane}, *copy);
-    for (const Path& path : side_ways(rpc_, *box, from)) rpc_.router().send(from, path, *copy);
+  if (sent) {
+    for (const Box::Copy& copy : box->copies) {
+      if (copy.step == ping.step && copy.to == from)
+        rpc_.router().send(from, {ping.lane}, copy.message);
+    }
   }
   const bool finished =
       joined ? box->ended || sent : ping.seen_in_team || ping.team.attempt < first_attempt_;

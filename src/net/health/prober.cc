@@ -358,8 +358,13 @@ bool Prober::can_help(NodeId helper, const Link& lossy) const {
 void Prober::bypass_lossy_links() {
   absl::btree_map<NodeId, NodeId> bypasses;
   for (auto& [peer, link] : links_) {
+    // The worst links seldom answer a probe, but a cut one would pass nothing on any lane.
+    const Duration lately = company_.silence / 2;
+    const bool is_open = link.unanswered > 0 && rpc_.last_heard(peer) + lately > rpc_.env().now() &&
+                         !rpc_.env().network().is_deaf(peer, lately);
+    const int rounds = is_open ? link.lossy.count() : lossy_rounds(link);
     const bool is_lossy =
-        link.bypass ? link.followed_for > 0 : lossy_rounds(link) >= kSomeLoss && !is_detoured(peer);
+        link.bypass ? link.followed_for > 0 : rounds >= kSomeLoss && !is_detoured(peer);
     if (is_fully_probed() || !is_lossy || (link.bypass && is_silent(link))) {
       link.bypass.reset();
       continue;
