@@ -6,6 +6,7 @@
 #include "tensor/columns/loops.h"
 #include "tensor/entries/entries.h"
 #include "tensor/kernels/block_kernels.h"
+#include "tensor/runs/digest.h"
 
 namespace tidecp::sealed {
 namespace {
@@ -101,26 +102,6 @@ Totals totals_of(const Table& table, std::span<const uint64_t> names, tensor::Va
     for (const double count : table.after) totals.energy += std::pow(value(count), 2);
   }
   return totals;
-}
-
-// This is cell_position(), a column at a time.
-tensor::Buffer<Position> positions_of(const Table& table, std::span<const Labels> labels,
-                                      Atom atom) {
-  tensor::Buffer<Position> positions(table.size(), 0);
-  std::array<Key, 256> room;
-  for (size_t first = 0; first < table.size(); first += room.size()) {
-    const std::span keys = tensor::slice(room, 0, table.size() - first);
-    for (int mode = 1; mode < table.modes - (atom == Atom::kFibre); ++mode) {
-      labels[mode].gather(tensor::slice(table.index[mode], first, keys.size()), keys.data());
-      if (mode + 1 == table.modes) std::ranges::transform(keys, keys.begin(), segment_of);
-      tensor::chain_hashes(keys, &positions[first]);
-    }
-  }
-  tensor::for_each_group(std::span(table.index[0]), [&](size_t first, size_t end) {
-    const Position slice = row_position(0, labels[0][table.index[0][first]]);
-    for (size_t i = first; i < end; ++i) positions[i] = slice | (positions[i] & ~kSliceMask);
-  });
-  return positions;
 }
 
 // Only the cells of the first and the last slice need their positions.

@@ -20,10 +20,6 @@ Bytes encode_page(const tensor::Table& table);
 Totals totals_of(const tensor::Table& table, std::span<const uint64_t> names,
                  tensor::Values values);
 
-// The position of each row. The rows of a source are adjacent.
-tensor::Buffer<Position> positions_of(const tensor::Table& table,
-                                      std::span<const tensor::Labels> labels, Atom atom);
-
 // From the least position of a sorted table's cells to the greatest.
 Range range_of(const tensor::Table& cells, std::span<const tensor::Labels> labels, Atom atom);
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "tensor/columns/loops.h"
+#include "tensor/runs/digest.h"
 
 namespace tidecp::sealed {
 namespace {

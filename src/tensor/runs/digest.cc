@@ -10,6 +10,26 @@ Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom ato
                        [&](int mode) { return labels[mode][cell[mode]]; });
 }
 
+// This is cell_position(), a column at a time.
+Buffer<Position> positions_of(const Table& table, std::span<const Labels> labels,
+                                      Atom atom) {
+  Buffer<Position> positions(table.size(), 0);
+  std::array<Key, 256> room;
+  for (size_t first = 0; first < table.size(); first += room.size()) {
+    const std::span keys = slice(room, 0, table.size() - first);
+    for (int mode = 1; mode < table.modes - (atom == Atom::kFibre); ++mode) {
+      labels[mode].gather(slice(table.index[mode], first, keys.size()), keys.data());
+      if (mode + 1 == table.modes) std::ranges::transform(keys, keys.begin(), segment_of);
+      chain_hashes(keys, &positions[first]);
+    }
+  }
+  for_each_group(std::span(table.index[0]), [&](size_t first, size_t end) {
+    const Position slice = row_position(0, labels[0][table.index[0][first]]);
+    for (size_t i = first; i < end; ++i) positions[i] = slice | (positions[i] & ~kSliceMask);
+  });
+  return positions;
+}
+
 Buffer<uint64_t> names_of(const Table& table, std::span<const Labels> labels) {
   Buffer<uint64_t> names(table.size());
   std::ranges::fill(names, 0);

@@ -7,6 +7,9 @@ namespace tidecp::tensor {
 
 Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom atom);
 
+// The same for each row, at a third of the cost. The rows of a source are adjacent.
+Buffer<Position> positions_of(const Table& table, std::span<const Labels> labels, Atom atom);
+
 // The name of each cell, as in cell_digest(). `labels` has each mode's.
 Buffer<uint64_t> names_of(const Table& table, std::span<const Labels> labels);
 

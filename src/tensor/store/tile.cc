@@ -1,5 +1,6 @@
 #include "tensor/store/tile.h"
 
+#include "tensor/columns/loops.h"
 #include "tensor/runs/digest.h"
 #include "tensor/runs/merge.h"
 #include "tensor/runs/run_builder.h"
@@ -58,31 +59,34 @@ Position cut_near(std::span<const Position> sample, size_t wanted, double tolera
   crash("the last mask always gives a cut");
 }
 
-// Calls visit(range, table, first, end) for adjacent rows of the run that lie in one of the ranges.
-// Cells are sorted, and the source alone decides unless a range ends inside its slice.
-template <class Visit>
-void for_each_stretch(const Run& run, std::span<const Range> ranges, std::span<const Labels> labels,
-                      Atom atom, Visit visit) {
+// The place of each piece's range, or the number of ranges if it lies in none. Cells are sorted, and
+// the source alone decides unless a range ends inside its slice.
+Buffer<uint32_t> ranges_of(const Run& run, std::span<const Range> ranges,
+                           std::span<const Labels> labels, Atom atom) {
+  const auto first_from = [&](Position position) {
+    return first_failing(0, ranges.size(), [&](size_t i) { return ranges[i].last < position; });
+  };
+  const auto place_of = [&](Position position) {
+    const size_t place = first_from(position);
+    return place < ranges.size() && ranges[place].first <= position ? place : ranges.size();
+  };
+  Buffer<uint32_t> places;
+  places.reserve(run.size());
+  Table cut(run.kind().modes);
   run.for_each_table([&](const Table& table) {
-    const auto visit_at = [&](Position position, size_t first, size_t end) {
-      const auto range = std::ranges::lower_bound(ranges, position, {}, &Range::last);
-      if (range == ranges.end() || position < range->first) return;
-      visit(range - ranges.begin(), table, first, end);
-    };
-    const Buffer<Index>& sources = table.index[0];
-    for (size_t first = 0, end = 0; first < table.size(); first = end) {
-      while (end < table.size() && sources[end] == sources[first]) ++end;
-      const Range slice = slice_of(labels[0][sources[first]]);
-      const auto next = std::ranges::lower_bound(ranges, slice.first, {}, &Range::last);
-      if (next == ranges.end() || next->first > slice.last || overlap(*next, slice) == slice) {
-        visit_at(slice.first, first, end);
-        continue;
+    for_each_streak(std::span(table.index[0]), [&](size_t first, size_t end) {
+      const Range slice = slice_of(labels[0][table.index[0][first]]);
+      const size_t next = first_from(slice.first);
+      if (next == ranges.size() || ranges[next].first > slice.last ||
+          overlap(ranges[next], slice) == slice) {
+        return places.resize(places.size() + end - first, place_of(slice.first));
       }
-      for (size_t row = first; row < end; ++row) {
-        visit_at(position_of(table.cell(row), labels, atom), row, row + 1);
-      }
-    }
+      cut.resize(0);
+      cut.append(table, first, end);
+      std::ranges::transform(positions_of(cut, labels, atom), std::back_inserter(places), place_of);
+    });
   });
+  return places;
 }
 
 // What a slab has in each range that gets any. Its base and its young runs stay apart.
@@ -142,20 +146,25 @@ std::vector<Range> cut_at(Range whole, std::span<const Range> ranges) {
 
 std::map<size_t, RunPointer> deal(const RunPointer& run, std::span<const Range> ranges,
                                   std::span<const Labels> labels, Atom atom) {
-  std::vector<size_t> counts(ranges.size());
-  for_each_stretch(
-      *run, ranges, labels, atom,
-      [&](size_t range, const Table&, size_t first, size_t end) { counts[range] += end - first; });
+  const Buffer<uint32_t> places = ranges_of(*run, ranges, labels, atom);
+  std::vector<size_t> counts(ranges.size() + 1);
+  for (const uint32_t place : places) ++counts[place];
   std::map<size_t, RunBuilder> builders;
   for (size_t i = 0; i < ranges.size(); ++i) {
     if (counts[i] == run->size()) return {{i, run}};
     if (counts[i] > 0) builders.try_emplace(i, run->kind(), counts[i]);
   }
   if (builders.empty()) return {};
-  for_each_stretch(*run, ranges, labels, atom,
-                   [&](size_t range, const Table& table, size_t first, size_t end) {
-                     builders.at(range).add(table, first, end);
-                   });
+  Table part(run->kind().modes);
+  size_t done = 0;
+  run->for_each_table([&](const Table& table) {
+    const Groups rows(slice(places, std::exchange(done, done + table.size()), table.size()),
+                      counts.size());
+    for (auto& [i, builder] : builders) {
+      part.gather(table, rows[i]);
+      builder.add(part);
+    }
+  });
   std::map<size_t, RunPointer> dealt;
   for (auto& [i, built] : builders) dealt[i] = built.finish();
   return dealt;
