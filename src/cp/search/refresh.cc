@@ -274,7 +274,7 @@ Model catch_up(Context context, const Refreshed& refreshed, const Model& live,
   Model model = refreshed.model;
   model.rows = factors::redeal(context.team, model.rows, context.placement);
   model.patience = live.patience;
-  model = absorb(context, model, changes_since_frozen);
+  model = absorb_many(context, std::move(model), changes_since_frozen);
   uint64_t& doubts = model.summary.accounts.now.doubts;
   doubts = std::max(doubts, live.summary.accounts.now.doubts);
   model.summary.next_id = std::max(model.summary.next_id, live.summary.next_id);

@@ -162,6 +162,23 @@ Model take_in_quickly(Context context, const Model& model, const Cells& changes,
   return hold(context, model, changes, quick_round(context, model, reader), read < batch.pieces);
 }
 
+// A large batch is a flush by itself, unless another may be under way. The pieces are the team's.
+bool is_flush_by_itself(const UpdatePolicy& policy, const Model& model, double pieces) {
+  const double size = pieces * mean_energy(model.summary);
+  return size >= policy.largest_batch * most_waiting(policy, model) && size != 0 &&
+         flush_urgency(model) < 1 && !awaits_flush(model) &&
+         (!model.waiting || model.waiting->held.empty());
+}
+
+Model take_in_as_flush(Context context, Model model, const Cells& changes, double pieces) {
+  const double size = pieces * mean_energy(model.summary);
+  const double period = most_waiting(*context.settings.update, model);
+  model = flush_round(context, model, changes, {},
+                      {std::max(period, size), 1, residual_energy(model.summary)});
+  model.waiting = std::make_shared<const Waiting>(Waiting{context.settings.update, base_of(model)});
+  return model;
+}
+
 Model take_in_large(Context context, Model model, const Cells& changes) {
   const UpdatePolicy& policy = *context.settings.update;
   std::optional<QuickReader> reader;
@@ -171,19 +188,12 @@ Model take_in_large(Context context, Model model, const Cells& changes) {
   } else {
     pieces = reader.emplace(context, sift_for(context, model, changes, 1)).batch().pieces;
   }
-  // A large batch is a flush by itself, unless another may be under way.
-  const double size = pieces * mean_energy(model.summary);
-  const double period = most_waiting(policy, model);
-  if (size < policy.largest_batch * period || size == 0 || flush_urgency(model) >= 1 ||
-      awaits_flush(model) || (model.waiting && !model.waiting->held.empty())) {
+  if (!is_flush_by_itself(policy, model, pieces)) {
     return reader ? take_in_quickly(context, model, changes, *reader)
                   : hold(context, model, changes, round(context, model, changes), false);
   }
   reader.reset();
-  model = flush_round(context, model, changes, {},
-                      {std::max(period, size), 1, residual_energy(model.summary)});
-  model.waiting = std::make_shared<const Waiting>(Waiting{context.settings.update, base_of(model)});
-  return model;
+  return take_in_as_flush(context, std::move(model), changes, pieces);
 }
 
 // The changes of so many batches that came during a flush.
@@ -212,16 +222,30 @@ Key filling_bin(Context context, const Model& swept, const Model& frozen) {
   return context.team.agree(newest);
 }
 
-}  // namespace
-
-Model absorb(Context context, const Model& model, const Cells& changes, const Cells* all) {
-  Model next = take_in(context, model, changes, all);
+// See Model::shown.
+Model with_shown(const Model& model, Model next) {
   if (need(next.summary) != Need::kRefreshNow) {
     next.shown.reset();
   } else if (need(model.summary) != Need::kRefreshNow) {
     next.shown = std::make_shared<const Model>(Model{model.summary, model.rows});
   }
   return next;
+}
+
+}  // namespace
+
+Model absorb(Context context, const Model& model, const Cells& changes, const Cells* all) {
+  return with_shown(model, take_in(context, model, changes, all));
+}
+
+Model absorb_many(Context context, Model model, const Cells& changes) {
+  double pieces = changes.pieces();
+  context.team.sum({&pieces, 1});
+  if (is_magnified(model.summary) || !may_lag(context, model) ||
+      !is_flush_by_itself(*context.settings.update, model, pieces))
+    return absorb(context, model, changes);
+  if (!changes.empty()) model.settled = Settled::fitted(model.settled, changes.labels());
+  return with_shown(model, take_in_as_flush(context, model, changes, pieces));
 }
 
 Model ready_for_rounds(Context context, Model swept, const Model& frozen, const Cells& all) {

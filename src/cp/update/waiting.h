@@ -24,6 +24,10 @@ namespace tidecp::cp {
 Model absorb(Context context, const Model& model, const tensor::Cells& changes,
              const tensor::Cells* all = nullptr);
 
+// The same for the changes of many rounds. It first counts them, which takes a message more. A
+// round sifts them instead, and that takes 70 bytes for each.
+Model absorb_many(Context context, Model model, const tensor::Cells& changes);
+
 // Gives the model that a full refresh has made of `frozen` and `all` what rounds need.
 Model ready_for_rounds(Context context, Model swept, const Model& frozen, const tensor::Cells& all);
 

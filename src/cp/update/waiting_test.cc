@@ -467,6 +467,32 @@ TEST_P(WaitingTest, AFlushBesideRoundsGivesWhatOneBeforeThemDoes) {
   }
 }
 
+// Sifted cells take far more memory than their changes, and the members exchange their labels.
+TEST_P(WaitingTest, ManyChangesAreNotSiftedForARoundThatAFlushReplaces) {
+  Replay replay = grown(GetParam());
+  std::vector<tensor::Cells> changes(GetParam(), tensor::Cells(4, tensor::Values::kCount));
+  changes[0] = replay.members()[0].store.apply(noise(200'000, kHours, 3000, 99));
+  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
+  const auto outcome = [&](Model (*take_in)(Context, Model, const tensor::Cells&)) {
+    std::vector<Bytes> rows(GetParam());
+    const auto traffic = study::run_team(GetParam(), [&](Team& team) {
+      const Model next = take_in({team, placement, {.rank = 2, .effort = 0.002}},
+                                 replay.members()[team.seat()].model, changes[team.seat()]);
+      EXPECT_FALSE(is_waiting(next));
+      rows[team.seat()] = wire::encode(next.rows);
+    });
+    return std::pair(rows, traffic.bytes);
+  };
+  const auto [rows, bytes] = outcome(absorb_many);
+  const auto [usual_rows, usual_bytes] =
+      outcome([](Context context, Model model, const tensor::Cells& cells) {
+        model = absorb(context, model, cells);
+        return model;
+      });
+  EXPECT_TRUE(rows == usual_rows);
+  EXPECT_TRUE(GetParam() == 1 || bytes < usual_bytes) << bytes << " against " << usual_bytes;
+}
+
 TEST_P(WaitingTest, AFullRefreshMakesAFlushObsolete) {
   Replay replay = grown(GetParam());
   send_parts(replay, 20);

@@ -134,9 +134,11 @@ StripeNumber round_end(const Attempt& attempt, StripeNumber after, bool is_load)
   return after;
 }
 
-void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber through) {
+void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber through,
+                     bool is_load) {
   attempt.env().locked([&]() LOCKED {
     attempt.insist_on_current();
+    if (!is_load && attempt.state().backlog.pending_entries <= attempt.version_entries()) return;
     while (after < through)
       attempt.site.writer.uncache(attempt.state().catalog.stripe(++after).receipt.id);
   });

@@ -63,9 +63,9 @@ std::vector<tensor::PackedEntries> deliver_round(const Attempt& attempt, Team& t
                                                  const Shared<partition::Placement>& placement,
                                                  std::optional<Key> window_start, bool is_logged);
 
-// Frees the writer's copies of stripes that were delivered. In a load their version is minutes
-// away.
+// Frees the writer's copies of stripes that were delivered, unless their version is near. In a load
+// or behind a long refresh it is not, and they would take 15 bytes for each entry until then.
 void uncache_stripes(const Attempt& attempt, ledger::StripeNumber after,
-                     ledger::StripeNumber through);
+                     ledger::StripeNumber through, bool is_load);
 
 }  // namespace tidecp::engine

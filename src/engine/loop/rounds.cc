@@ -202,7 +202,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   tensor::Cells changes = apply_entries(attempt_, entries, step.through, share_);
   for (JobKind* kind : kinds_) kind->note_entries(entries);
   entries = {};
-  if (step.round == RoundKind::kCellsOnly) uncache_stripes(attempt_, share_.through, step.through);
+  uncache_stripes(attempt_, share_.through, step.through, step.round == RoundKind::kCellsOnly);
   share_.through = step.through;
   for (JobKind* kind : kinds_) kind->note_changes(changes);
   imprint_.note(changes);

@@ -11,8 +11,7 @@ Position position_of(const Tuple& cell, std::span<const Labels> labels, Atom ato
 }
 
 // This is cell_position(), a column at a time.
-Buffer<Position> positions_of(const Table& table, std::span<const Labels> labels,
-                                      Atom atom) {
+Buffer<Position> positions_of(const Table& table, std::span<const Labels> labels, Atom atom) {
   Buffer<Position> positions(table.size(), 0);
   std::array<Key, 256> room;
   for (size_t first = 0; first < table.size(); first += room.size()) {

@@ -59,8 +59,8 @@ Position cut_near(std::span<const Position> sample, size_t wanted, double tolera
   crash("the last mask always gives a cut");
 }
 
-// The place of each piece's range, or the number of ranges if it lies in none. Cells are sorted, and
-// the source alone decides unless a range ends inside its slice.
+// The place of each piece's range, or the number of ranges if it lies in none. Cells are sorted,
+// and the source alone decides unless a range ends inside its slice.
 Buffer<uint32_t> ranges_of(const Run& run, std::span<const Range> ranges,
                            std::span<const Labels> labels, Atom atom) {
   const auto first_from = [&](Position position) {
