@@ -239,10 +239,11 @@ Model absorb(Context context, const Model& model, const Cells& changes, const Ce
 }
 
 Model absorb_many(Context context, Model model, const Cells& changes) {
+  if (is_magnified(model.summary) || !may_lag(context, model))
+    return absorb(context, model, changes);
   double pieces = changes.pieces();
   context.team.sum({&pieces, 1});
-  if (is_magnified(model.summary) || !may_lag(context, model) ||
-      !is_flush_by_itself(*context.settings.update, model, pieces))
+  if (!is_flush_by_itself(*context.settings.update, model, pieces))
     return absorb(context, model, changes);
   if (!changes.empty()) model.settled = Settled::fitted(model.settled, changes.labels());
   return with_shown(model, take_in_as_flush(context, model, changes, pieces));
