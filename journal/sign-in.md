@@ -37,20 +37,31 @@ The highest role with all groups' sites would make a reader of south an analyst 
 |---|---|
 | cpp-jwt 1.4 | Only headers, so a security fix would not reach installed nodes. It also needs a third JSON library |
 | rhonabwy 1.1 | Reads JWKs itself, but brings its own HTTP client and two more libraries |
-| **libjwt 1.10** | Small, and on OpenSSL. It takes keys only as PEM, which cost 45 lines, and has no PS256 |
+| libjwt 1.10 | Built first. Small, and on OpenSSL. It takes keys only as PEM, which cost 45 lines, and has no PS256, which banks' providers insist on |
+| **cjose 0.6** | What Apache's module for OpenID Connect uses. It reads JWKs and has PS256. We had overlooked it |
 
-libjwt lets the token choose its algorithm, and checks no signature when it is given no key. So a token signed by HS256 with the public key as its secret passes it, and we refuse that afterwards. The test has both cases.
+Both let the token choose its algorithm. With libjwt, a token signed by HS256 with the public key as its secret passed, and we refused that afterwards. cjose is given only the public parts of RSA and EC keys, and only tokens of nine algorithms. The test has both cases, and `none`.
 
 Keys are not cached. A sign-in already waits for the provider, and one more request does away with unknown key ids, refreshes and withdrawn keys. They are fetched only after the provider has taken the code. Sign-ins have 16 threads of their own, so a slow provider holds up nothing else.
+
+## Strangers at the door
+
+Anyone can make a node ask the provider about a code. Against a provider that held back its answers, 24 such requests from one address took all 16 threads, and a real sign-in waited until they had timed out. A node cannot tell a made-up code from a real one, so all that is left is the address.
+
+| Option | Outcome |
+|---|---|
+| Wait for the provider without a thread | Passes the whole flood on to the provider |
+| A rate for each address | A constant that is wrong for an office behind one address at nine o'clock |
+| **Four turns for each address, taken before the body is read** | One more `Quota`. A sign-in waits behind at most four of each other address, and waiting bodies cannot fill the sign-ins' memory |
 
 ## The tests' provider
 
 Glewlwyd starts in about a second on an SQLite file, so the eight tests take 14 s on two cores. Its user info answered 401 to every token. We first blamed a key without an id, but it wants `access-token-duration` set, which it calls optional. Only a user with no groups showed that, since others never need the user info.
 
-The check of ID tokens ran 600,000 fuzzed inputs under AddressSanitizer with no fault. libjwt itself was not instrumented.
+With libjwt, the check of ID tokens ran 600,000 fuzzed inputs under AddressSanitizer with no fault. The library itself was not instrumented.
 
 ## What stands in the way
 
 - A group that is taken away counts until the session ends. Following it sooner needs refresh tokens in the ledger, or the provider's back-channel logout.
-- Anyone can make a node ask the provider about a code, 16 at a time, and so delay real sign-ins.
+- Strangers with many addresses, or behind the same balancer, can still delay real sign-ins.
 - Glewlwyd is the only real provider that was tried.

@@ -92,6 +92,10 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
           return std::chrono::steady_clock::now() > from && has_hung_up();
         });
   }
+  // A turn comes before the body is read, so that one address can fill neither threads nor memory.
+  const auto turns = plan.work == Work::kSignIn ? workers_.sign_ins_of(socket_.origin()) : nullptr;
+  std::optional<Quota::Lease> turn;
+  if (turns) co_await turn.emplace(*turns, socket_).grow_to(1);
   const bool is_small_batch = plan.work == Work::kBatch && message.declared_length().value_or(
                                                                SIZE_MAX) < policy_.small_body_bytes;
   memory.emplace(is_small_batch ? workers_.small_body_memory() : workers_.memory(plan.work),

@@ -55,8 +55,9 @@ struct ConnectionPolicy {
                                      {"batches", 4096, 192},
                                      {"stalled uploads", 4, 0},
                                      {"sign-ins", 16, 1}}};
-  size_t header_mebibytes = 32;  // Of all the headers that are half read or large.
-  size_t entry_mebibytes = 512;  // Of all batches, from their decoding to their admission.
+  size_t sign_ins_of_one_origin = 4;  // At once, since anyone may begin one.
+  size_t header_mebibytes = 32;       // Of all the headers that are half read or large.
+  size_t entry_mebibytes = 512;       // Of all batches, from their decoding to their admission.
 
   // Taking memory back from a slow client takes a second. Ordinary batches have memory of their
   // own, so that they do not wait for that when large ones stall.

@@ -107,6 +107,13 @@ awaitable<void> Socket::finish(Duration linger) {
   }
 }
 
+std::string Socket::origin() const {
+  const asio::ip::address address = tcp_.remote_endpoint().address();
+  if (address.is_v4() || address.to_v6().is_v4_mapped()) return address.to_string();
+  const auto bytes = address.to_v6().to_bytes();
+  return {bytes.begin(), bytes.begin() + 8};
+}
+
 size_t Socket::available() const { return tcp_.available(); }
 
 void Socket::allow(Duration span) {

@@ -54,6 +54,9 @@ class Socket {
   // Gives a function, for any thread, that tells whether the client has ended its side.
   std::function<bool()> hangup_watch();
 
+  // The client's address, or for IPv6 its /64, since one machine may use all of that.
+  std::string origin() const;
+
   // How many bytes have arrived that are not read yet.
   size_t available() const;
 

@@ -8,7 +8,8 @@ namespace tidecp::serve {
 namespace asio = boost::asio;
 
 Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
-    : header_memory_("headers", policy.header_mebibytes << 20, policy),
+    : policy_(policy),
+      header_memory_("headers", policy.header_mebibytes << 20, policy),
       small_body_memory_("batches", policy.small_body_mebibytes << 20, policy),
       spool_(policy.spool_folder, policy.spool_mebibytes << 20),
       spool_space_("stalled uploads", spool_.capacity(), policy),
@@ -17,6 +18,15 @@ Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
     memory_.emplace_back(std::string(name), mebibytes << 20, policy);
     threads_.emplace_back(std::string(name), threads, policy, &memory_.back());
   }
+}
+
+std::shared_ptr<Quota> Workers::sign_ins_of(const std::string& origin) {
+  std::shared_ptr<Quota>& quota = sign_ins_[origin];
+  if (!quota) {
+    quota = std::make_shared<Quota>("sign-ins from this address", policy_.sign_ins_of_one_origin,
+                                    policy_);
+  }
+  return quota;
 }
 
 awaitable<void> Workers::run(Work work, std::function<void()> job) {
@@ -51,6 +61,8 @@ void Workers::for_each_quota(absl::FunctionRef<void(Quota&)> visit) {
   visit(spool_space_);
   std::ranges::for_each(memory_, visit);
   std::ranges::for_each(threads_, visit);
+  std::erase_if(sign_ins_, [](const auto& it) { return it.second.use_count() == 1; });
+  for (const auto& [origin, quota] : sign_ins_) visit(*quota);
 }
 
 }  // namespace tidecp::serve

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "env/os/thread_cache.h"
 #include "serve/limits.h"
@@ -26,6 +27,9 @@ class Workers {
   Quota& memory(Work work) { return memory_[static_cast<size_t>(work)]; }
   Quota& threads(Work work) { return threads_[static_cast<size_t>(work)]; }
 
+  // The turns of one Socket::origin() at signing in. It lasts while somebody holds it.
+  std::shared_ptr<Quota> sign_ins_of(const std::string& origin);
+
   // Runs `job` on another thread, and throws what it throws. The caller holds a lease of threads().
   awaitable<void> run(Work work, std::function<void()> job);
 
@@ -38,12 +42,14 @@ class Workers {
   bool finishing = false;  // No connection takes a further request.
 
  private:
+  const ConnectionPolicy& policy_;
   Quota header_memory_;
   Quota small_body_memory_;
   Spool spool_;
   Quota spool_space_;
   std::deque<Quota> memory_;
   std::deque<Quota> threads_;
+  std::map<std::string, std::shared_ptr<Quota>> sign_ins_;
   void (*const prepare_batch_thread_)();
   os::ThreadCache batch_threads_;
   os::ThreadCache other_threads_;

@@ -1,2 +1,2 @@
-pkg_check_modules(jwt REQUIRED IMPORTED_TARGET libjwt)
-tidecp_folder(oidc USES access flows web PkgConfig::jwt)
+pkg_check_modules(cjose REQUIRED IMPORTED_TARGET cjose)
+tidecp_folder(oidc USES access flows web PkgConfig::cjose)

@@ -1,14 +1,12 @@
 #include "access/oidc/id_token.h"
 
 #include <absl/strings/escaping.h>
-#include <jwt.h>
-#include <openssl/core_names.h>
+#include <cjose/cjose.h>
 #include <openssl/err.h>
-#include <openssl/param_build.h>
-#include <openssl/pem.h>
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <optional>
 
 #include "base/error.h"
@@ -18,11 +16,11 @@ namespace tidecp::oidc {
 namespace {
 
 constexpr double kClockSlackSeconds = 120;
-constexpr int kLeastSecurityBits = 112;  // As of RSA with 2,048 bits.
+constexpr size_t kLeastModulusBytes = 2048 / 8;
 
 // With HS256, the public key would serve as the secret, so anyone could sign.
-constexpr std::array kAlgorithms{JWT_ALG_RS256, JWT_ALG_RS384, JWT_ALG_RS512,
-                                 JWT_ALG_ES256, JWT_ALG_ES384, JWT_ALG_ES512};
+constexpr std::array<std::string_view, 9> kAlgorithms{"RS256", "RS384", "RS512", "PS256", "PS384",
+                                                      "PS512", "ES256", "ES384", "ES512"};
 
 template <auto kFree, class T>
 auto owned(T* pointer) {
@@ -35,69 +33,49 @@ Bytes bytes_in(const json::value& key, std::string_view name) {
   return bytes;
 }
 
-auto number_in(const json::value& key, std::string_view name) {
-  const Bytes bytes = bytes_in(key, name);
-  return owned<BN_free>(BN_bin2bn(reinterpret_cast<const uint8_t*>(bytes.data()),
-                                  static_cast<int>(bytes.size()), nullptr));
-}
-
 // Some providers leave out its leading zeros.
-Bytes coordinate_in(const json::value& key, std::string_view name) {
+std::string coordinate_in(const json::value& key, std::string_view name) {
   const std::string curve = text(key, "crv");
   const size_t size = curve == "P-256" ? 32 : curve == "P-384" ? 48 : 66;
   const Bytes bytes = bytes_in(key, name);
-  return Bytes(size - std::min(size, bytes.size()), '\0') + bytes;
+  return absl::WebSafeBase64Escape(Bytes(size - std::min(size, bytes.size()), '\0') + bytes);
 }
 
-// A JWK as libjwt takes it. Empty unless it is a strong key for signatures.
-std::string pem_of(const json::value& key) {
+// Only the public parts of a JWK. Empty unless it is a strong key for signatures.
+json::object usable_part(const json::value& key) {
   const std::string type = text(key, "kty");
-  if ((type != "RSA" && type != "EC") || text(key, "use") == "enc") return "";
-  const auto modulus = number_in(key, "n");
-  const auto exponent = number_in(key, "e");
-  const std::string curve = text(key, "crv");
-  const Bytes point = '\4' + coordinate_in(key, "x") + coordinate_in(key, "y");
-  const auto builder = owned<OSSL_PARAM_BLD_free>(OSSL_PARAM_BLD_new());
-  if (type == "RSA") {
-    OSSL_PARAM_BLD_push_BN(builder.get(), OSSL_PKEY_PARAM_RSA_N, modulus.get());
-    OSSL_PARAM_BLD_push_BN(builder.get(), OSSL_PKEY_PARAM_RSA_E, exponent.get());
-  } else {
-    OSSL_PARAM_BLD_push_utf8_string(builder.get(), OSSL_PKEY_PARAM_GROUP_NAME, curve.c_str(), 0);
-    OSSL_PARAM_BLD_push_octet_string(builder.get(), OSSL_PKEY_PARAM_PUB_KEY, point.data(),
-                                     point.size());
+  if (text(key, "use") == "enc") return {};
+  if (type == "EC") {
+    return {{"kty", type},
+            {"crv", text(key, "crv")},
+            {"x", coordinate_in(key, "x")},
+            {"y", coordinate_in(key, "y")}};
   }
-  const auto parts = owned<OSSL_PARAM_free>(OSSL_PARAM_BLD_to_param(builder.get()));
-  const auto maker =
-      owned<EVP_PKEY_CTX_free>(EVP_PKEY_CTX_new_from_name(nullptr, type.c_str(), nullptr));
-  EVP_PKEY* made = nullptr;
-  if (!parts || EVP_PKEY_fromdata_init(maker.get()) != 1 ||
-      EVP_PKEY_fromdata(maker.get(), &made, EVP_PKEY_PUBLIC_KEY, parts.get()) != 1) {
-    return "";
-  }
-  const auto public_key = owned<EVP_PKEY_free>(made);
-  const auto out = owned<BIO_free>(BIO_new(BIO_s_mem()));
-  if (EVP_PKEY_get_security_bits(made) < kLeastSecurityBits ||
-      PEM_write_bio_PUBKEY(out.get(), made) != 1) {
-    return "";
-  }
-  char* data = nullptr;
-  const size_t size = BIO_get_mem_data(out.get(), &data);
-  return {data, size};
+  Bytes modulus = bytes_in(key, "n");
+  modulus.erase(0, modulus.find_first_not_of('\0'));
+  if (type != "RSA" || modulus.size() < kLeastModulusBytes || bytes_in(key, "e").empty()) return {};
+  return {{"kty", type},
+          {"n", absl::WebSafeBase64Escape(modulus)},
+          {"e", absl::WebSafeBase64Escape(bytes_in(key, "e"))}};
 }
 
-// Null unless that key has signed the token. Given no key, libjwt would check no signature.
-json::value claims_signed_by(const std::string& token, const std::string& pem) {
-  jwt_t* decoded = nullptr;
-  if (pem.empty() ||
-      jwt_decode(&decoded, token.c_str(), reinterpret_cast<const uint8_t*>(pem.data()),
-                 static_cast<int>(pem.size())) != 0) {
+// Null unless that key has signed the token.
+json::value claims_signed_by(const std::string& token, const json::value& key) {
+  const std::string key_text = json::serialize(usable_part(key));
+  const auto jwk =
+      owned<cjose_jwk_release>(cjose_jwk_import(key_text.data(), key_text.size(), nullptr));
+  const auto jws = owned<cjose_jws_release>(cjose_jws_import(token.data(), token.size(), nullptr));
+  if (!jwk || !jws) return nullptr;
+  const char* algorithm = cjose_header_get(cjose_jws_get_protected(jws.get()), "alg", nullptr);
+  uint8_t* claims = nullptr;
+  size_t size = 0;
+  if (algorithm == nullptr || std::ranges::count(kAlgorithms, algorithm) == 0 ||
+      !cjose_jws_verify(jws.get(), jwk.get(), nullptr) ||
+      !cjose_jws_get_plaintext(jws.get(), &claims, &size, nullptr)) {
     return nullptr;
   }
-  const auto jwt = owned<jwt_free>(decoded);
-  const auto claims = owned<std::free>(jwt_get_grants_json(decoded, nullptr));
-  if (!claims || std::ranges::count(kAlgorithms, jwt_get_alg(decoded)) == 0) return nullptr;
   boost::system::error_code ignored;
-  return json::parse(claims.get(), ignored);
+  return json::parse({reinterpret_cast<const char*>(claims), size}, ignored);
 }
 
 // A provider has only a few keys, so trying each spares reading the token before it is trusted.
@@ -105,13 +83,13 @@ json::value signed_claims(const std::string& token, const json::value& keys) {
   const json::value* list = field(keys, "keys");
   for (const json::value& key :
        list != nullptr && list->is_array() ? list->get_array() : json::array()) {
-    json::value claims = claims_signed_by(token, pem_of(key));
+    json::value claims = claims_signed_by(token, key);
     ERR_clear_error();
     if (claims.is_object()) return claims;
   }
   throw Error(Code::kInvalid,
-              "none of the provider's keys has signed the ID token with RS256, ES256 or their "
-              "longer forms");
+              "none of the provider's keys has signed the ID token with RS256, PS256, ES256 or "
+              "their longer forms");
 }
 
 std::optional<double> seconds_in(const json::value& claims, std::string_view name) {

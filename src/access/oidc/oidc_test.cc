@@ -1,8 +1,6 @@
 #include <absl/strings/escaping.h>
+#include <cjose/cjose.h>
 #include <gmock/gmock.h>
-#include <jwt.h>
-#include <openssl/core_names.h>
-#include <openssl/pem.h>
 
 #include <boost/json.hpp>
 
@@ -25,48 +23,38 @@ std::string fault_of(const auto& call) try {
 
 class Signer {
  public:
-  explicit Signer(EVP_PKEY* key) : key_(key, EVP_PKEY_free) {}
-
-  json::object jwk() const {
-    if (EVP_PKEY_is_a(key_.get(), "RSA") == 1) {
-      return {{"kty", "RSA"},
-              {"n", number(OSSL_PKEY_PARAM_RSA_N, EVP_PKEY_get_size(key_.get()))},
-              {"e", number(OSSL_PKEY_PARAM_RSA_E, 3)}};
-    }
-    return {{"kty", "EC"},
-            {"crv", "P-256"},
-            {"x", number(OSSL_PKEY_PARAM_EC_PUB_X, 32)},
-            {"y", number(OSSL_PKEY_PARAM_EC_PUB_Y, 32)}};
+  static Signer rsa(size_t bits) {
+    return Signer(cjose_jwk_create_RSA_random(bits, nullptr, 0, nullptr));
+  }
+  static Signer curve() { return Signer(cjose_jwk_create_EC_random(CJOSE_JWK_EC_P_256, nullptr)); }
+  static Signer secret(std::string_view text) {
+    const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
+    return Signer(cjose_jwk_create_oct_spec(bytes, text.size(), nullptr));
   }
 
-  // For HS256, the secret is the public key.
-  std::string sign(const json::object& claims, jwt_alg_t algorithm) const {
-    const std::unique_ptr<BIO, int (*)(BIO*)> out(BIO_new(BIO_s_mem()), BIO_free);
-    algorithm == JWT_ALG_HS256
-        ? PEM_write_bio_PUBKEY(out.get(), key_.get())
-        : PEM_write_bio_PrivateKey(out.get(), key_.get(), nullptr, nullptr, 0, nullptr, nullptr);
-    uint8_t* pem = nullptr;
-    const auto size = static_cast<int>(BIO_get_mem_data(out.get(), &pem));
-    jwt_t* jwt = nullptr;
-    jwt_new(&jwt);
-    jwt_add_grants_json(jwt, json::serialize(claims).c_str());
-    if (algorithm != JWT_ALG_NONE) jwt_set_alg(jwt, algorithm, pem, size);
-    const std::unique_ptr<char, void (*)(void*)> token(jwt_encode_str(jwt), std::free);
-    jwt_free(jwt);
-    return token.get();
+  json::object jwk(bool with_secret = false) const {
+    const std::unique_ptr<char, void (*)(void*)> text(
+        cjose_jwk_to_json(key_.get(), with_secret, nullptr), std::free);
+    return json::parse(text.get()).as_object();
+  }
+
+  std::string sign(const json::object& claims, const char* algorithm) const {
+    const std::unique_ptr<cjose_header_t, void (*)(cjose_header_t*)> header(
+        cjose_header_new(nullptr), cjose_header_release);
+    cjose_header_set(header.get(), "alg", algorithm, nullptr);
+    const std::string text = json::serialize(claims);
+    const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
+    const std::unique_ptr<cjose_jws_t, void (*)(cjose_jws_t*)> jws(
+        cjose_jws_sign(key_.get(), header.get(), bytes, text.size(), nullptr), cjose_jws_release);
+    const char* token = nullptr;
+    check(cjose_jws_export(jws.get(), &token, nullptr), "the token is signed");
+    return token;
   }
 
  private:
-  std::string number(const char* name, int size) const {
-    BIGNUM* value = nullptr;
-    EVP_PKEY_get_bn_param(key_.get(), name, &value);
-    Bytes bytes(size, 0);
-    BN_bn2binpad(value, reinterpret_cast<uint8_t*>(bytes.data()), size);
-    BN_free(value);
-    return absl::WebSafeBase64Escape(bytes);
-  }
+  explicit Signer(cjose_jwk_t* key) : key_(key, cjose_jwk_release) {}
 
-  std::unique_ptr<EVP_PKEY, void (*)(EVP_PKEY*)> key_;
+  std::unique_ptr<cjose_jwk_t, bool (*)(cjose_jwk_t*)> key_;
 };
 
 class IdToken : public testing::Test {
@@ -76,15 +64,16 @@ class IdToken : public testing::Test {
         [&] { verified_claims(token, {{"keys", keys}}, {"https://i", "c", "n", 1000}); });
   }
 
-  const Signer curve_{EVP_EC_gen("P-256")};
+  const Signer curve_ = Signer::curve();
   const json::object claims_{
       {"iss", "https://i"}, {"aud", "c"}, {"nonce", "n"}, {"exp", 1100}, {"sub", "s"}};
 };
 
 TEST_F(IdToken, NeedsTheSignatureOfOneOfTheProvidersKeys) {
-  const Signer rsa(EVP_RSA_gen(2048));
-  const Signer weak(EVP_RSA_gen(1024));
-  const Signer other(EVP_EC_gen("P-256"));
+  const Signer rsa = Signer::rsa(2048);
+  const Signer weak = Signer::rsa(1024);
+  const Signer other = Signer::curve();
+  const Signer shared = Signer::secret(json::serialize(rsa.jwk()));
   json::object for_encryption = other.jwk();
   for_encryption["use"] = "enc";
   const json::array keys{7,
@@ -92,19 +81,23 @@ TEST_F(IdToken, NeedsTheSignatureOfOneOfTheProvidersKeys) {
                          json::object{{"kty", "RSA"}},
                          weak.jwk(),
                          for_encryption,
+                         shared.jwk(true),
                          rsa.jwk(),
                          curve_.jwk()};
-  const std::string good = rsa.sign(claims_, JWT_ALG_RS256);
+  const std::string good = rsa.sign(claims_, "RS256");
   EXPECT_EQ(fault(good, keys), "");
-  EXPECT_EQ(fault(curve_.sign(claims_, JWT_ALG_ES256), keys), "");
+  EXPECT_EQ(fault(rsa.sign(claims_, "PS256"), keys), "");
+  EXPECT_EQ(fault(curve_.sign(claims_, "ES256"), keys), "");
 
   json::object changed = claims_;
   changed["sub"] = "another";
   const std::string unsigned_part = good.substr(0, good.rfind('.') + 1);
-  const std::string second = rsa.sign(changed, JWT_ALG_RS256);
+  const std::string with_no_algorithm =
+      absl::WebSafeBase64Escape(R"({"alg":"none"})") + unsigned_part.substr(good.find('.'));
+  const std::string second = rsa.sign(changed, "RS256");
   for (const std::string& token :
-       {other.sign(claims_, JWT_ALG_ES256), weak.sign(claims_, JWT_ALG_RS256),
-        rsa.sign(claims_, JWT_ALG_HS256), rsa.sign(claims_, JWT_ALG_NONE), unsigned_part,
+       {other.sign(claims_, "ES256"), weak.sign(claims_, "RS256"), weak.sign(claims_, "PS256"),
+        shared.sign(claims_, "HS256"), with_no_algorithm, unsigned_part,
         unsigned_part + second.substr(second.rfind('.') + 1), std::string(), std::string("..")}) {
     EXPECT_THAT(fault(token, keys), HasSubstr("none of the provider's keys")) << token;
   }
@@ -126,7 +119,7 @@ TEST_F(IdToken, MustBeForThisSignIn) {
            {R"({"sub": ""})", "names nobody"}}) {
     json::object claims = json::parse(changes).as_object();
     claims.insert(claims_.begin(), claims_.end());
-    EXPECT_EQ(fault(curve_.sign(claims, JWT_ALG_ES256), json::array(1, curve_.jwk())),
+    EXPECT_EQ(fault(curve_.sign(claims, "ES256"), json::array(1, curve_.jwk())),
               cause.empty() ? "" : "the ID token " + cause)
         << changes;
   }
