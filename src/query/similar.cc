@@ -46,7 +46,9 @@ void for_each_cell(const Result& rows, absl::FunctionRef<void(const Cell&)> visi
 // A /16 of IPv4, or a /64 of IPv6. A hashed key does not tell its network.
 KeyRange network_of(Key host) {
   if (flows::is_hashed(host)) return {host, host};
-  const uint64_t free_bits = flows::is_ipv4({0, host.low}) ? 0xffff : UINT64_MAX;
+  const bool is_ipv4 =
+      flows::is_ipv4({flows::is_sited(host) ? host.high & 0xffff : host.high, host.low});
+  const uint64_t free_bits = is_ipv4 ? 0xffff : UINT64_MAX;
   return {{host.high, host.low & ~free_bits}, {host.high, host.low | free_bits}};
 }
 

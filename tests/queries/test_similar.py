@@ -9,11 +9,12 @@ import pytest
 
 from conftest import clusters_in
 from promises.nemesis import eventually, kill
-from support.api import ask, latest
+from support.api import ask, latest, put
 from support.browser import Browser
 from support.console import browser as browser
-from support.findings import Feed, Row, calls
+from support.findings import START, Feed, Row, calls
 from support.trial import StartCluster, tidecp
+from tidecp import Client
 
 DESKS = [f"10.0.{i >> 8}.{i & 255}" for i in range(1, 601)]
 BOTS = DESKS[7::50]
@@ -90,6 +91,16 @@ def test_a_hosts_page_leads_to_its_fellows_and_their_cells(feed: Feed, browser: 
     assert set(browser.texts(".similar tbody td:first-child")) == set(SCANNERS[1:])
     browser.click(".similar tbody a[href^='#/query']")
     browser.wait_for("main", "Rows 1 to 100 of 100")
+
+
+def test_tiny_counts_and_ipv6_networks_are_compared_too(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, rank=2)
+    rows = [f"{host},10.1.0.1,443,{START},1e-18\n" for host in BOTS[:2]]
+    rows += [f"{SCANNERS[i % 2]},2001:db8::ffff:{i}:1,22,{START},1\n" for i in range(1, 21)]
+    version = put(cluster, "p/0", "".join(rows)).json()["version"]
+    client = Client(cluster.urls)
+    assert [(it["label"], it["score"]) for it in client.similar(BOTS[0], min_version=version)] == [(BOTS[1], 1)]
+    assert client.similar(SCANNERS[0])[0]["shared"] == [{"dst": "2001:db8::/64", "port": 22}]
 
 
 def test_a_flood_that_exceeds_the_memory_still_gives_fellows(start_cluster: StartCluster) -> None:
