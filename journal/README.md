@@ -193,6 +193,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Events](events.md)
 - [Forwarding events](forwarding.md)
 - [Decompositions and campaigns](campaigns.md)
+- [Hosts that behave like a given one](similar-hosts.md)
+- [Attacks with no rule, for the generator](attacks-with-no-rule.md)
 - [Campaigns are found by targets](campaigns-by-targets.md)
 
 ## Sites, access and the console
