@@ -133,7 +133,7 @@ export function lookupPage(refresh, wanted) {
     const isFlows = cluster.bin_seconds > 0;
     const inModel = (label !== null || !isFlows) && !isBound() ? await modelCards(version, cluster, label ?? wanted, filter) : [];
     show(about, isFlows && host && !host.includes("/") && (await hostFigures(host)));
-    const named = isFlows && (await Promise.all([findingCards(version, cluster, filter), patternsCard(version, cluster, filter)]));
+    const named = isFlows && (await Promise.all([findingCards(version, cluster, filter), patternsCard(version, filter)]));
     show(results, named, inModel);
     if (!isFlows) return;
     if (host && label) similar.update(version, cluster);

@@ -23,10 +23,11 @@ function networkOf([first, last]) {
 const rangeOf = (mode, range) => (mode === "port" ? range.join("-") : networkOf(range));
 const labelsOf = (pattern, mode) => pattern.top[mode].map((it) => it.label);
 
-// A mode that has only a sample of its labels is given by its range, which may have strangers.
-function cellsLink(pattern, cluster) {
-  const fields = { from: pattern.first_seen, to: pattern.last_seen + cluster.bin_seconds };
-  const sampled = MODES.filter((mode) => pattern.counts[mode] > pattern.top[mode].length);
+// A mode that may have only a sample of its labels is given by its range, which may have strangers.
+function cellsLink(pattern, periodSeconds) {
+  const fields = { from: pattern.first_seen, to: pattern.last_seen + periodSeconds };
+  const isSampled = (total, { length }) => (total === null ? length > 1 : total > length);
+  const sampled = MODES.filter((mode) => isSampled(pattern.counts[mode], pattern.top[mode]));
   for (const mode of MODES) {
     const chosen = sampled.includes(mode) ? rangeOf(mode, pattern.ranges[mode]) : labelsOf(pattern, mode);
     if (chosen?.length) fields[mode] = chosen;
@@ -34,10 +35,10 @@ function cellsLink(pattern, cluster) {
   return queryLink(sampled.length ? "Cells in its ranges" : "Cells", fields);
 }
 
-function patternsTable(patterns, cluster) {
+function patternsTable({ patterns, period_seconds: periodSeconds }) {
   const axis = timeAxis(
     patterns.flatMap((it) => labelsOf(it, "hour")),
-    cluster.bin_seconds,
+    periodSeconds,
   );
   const side = (it, mode) => [
     it.top[mode].length ? label(mode, it.top[mode][0].label) : el("span", { class: "faint" }, "Left out"),
@@ -50,7 +51,7 @@ function patternsTable(patterns, cluster) {
     smallTimePlot(it.top.hour, axis),
     el("span", { class: "time" }, time(it.first_seen)),
     el("span", { class: "labels" }, it.findings.slice(0, 3).map((id) => el("a", { href: `#/findings/${id}` }, `#${id}`)), it.findings.length > 3 && "…"),
-    cellsLink(it, cluster),
+    cellsLink(it, periodSeconds),
   ];
   const titles = ["Score", "Source", "Destination", "Port", ">Flows", "Over time", "First seen (UTC)", "Findings", ">"];
   const whole = table(titles, patterns.map(row), patterns.map((it) => `pattern ${it.id}`));
@@ -67,10 +68,11 @@ function readPatterns(version, filter, limit) {
 }
 
 // For a host's page. It is false if the host has none.
-export async function patternsCard(version, cluster, filter) {
-  const { patterns, total } = await readPatterns(version, filter, PAGE / 5);
+export async function patternsCard(version, filter) {
+  const reply = await readPatterns(version, filter, PAGE / 5);
+  const { patterns, total } = reply;
   const all = total > patterns.length ? el("a", { href: `#/new?${new URLSearchParams(filter)}` }, `All ${count(total)}`) : "";
-  return total > 0 && card("New patterns that name it", all, patternsTable(patterns, cluster));
+  return total > 0 && card("New patterns that name it", all, patternsTable(reply));
 }
 
 // The filters are kept in the page's address.
@@ -112,7 +114,7 @@ export function noveltyPage(refresh) {
       return showRows(list, caveat(`These filters cannot be used: ${error.message}.`));
     }
     const none = [...filters].length ? "No pattern matches." : "Nothing is new. Patterns begin with the third hour of data.";
-    showRows(list, reply.patterns.length ? patternsTable(reply.patterns, cluster) : empty(none), reply.total > 0 && pager(reply));
+    showRows(list, reply.patterns.length ? patternsTable(reply) : empty(none), reply.total > 0 && pager(reply));
   }
 
   return { element, update };

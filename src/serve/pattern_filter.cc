@@ -34,9 +34,9 @@ bool narrow(ShownPattern& shown, const SiteScope& scope) {
   };
   for (const auto [end, other] : {std::pair(kSrc, kDst), {kDst, kSrc}}) {
     const Factor& peers = factors.at(other);
-    const bool has_only_peers = peers.is_sample()
-                                    ? !peers.span.meets(kSitedKeys) || is_within(peers, scope.own())
-                                    : std::ranges::all_of(peers.loadings, is_peer, &Loading::label);
+    // Its cells are of one @SITE, so a sample's span may pass over other sites without having any.
+    const bool has_only_peers = is_peer(peers.span.first) && is_peer(peers.span.last) &&
+                                std::ranges::all_of(peers.loadings, is_peer, &Loading::label);
     if (has_only_peers && is_within(factors.at(end), scope.own())) return true;
   }
   for (const auto [end, other] : {std::pair(kSrc, kDst), {kDst, kSrc}}) {

@@ -28,6 +28,8 @@ class PatternFilter {
 
   void add_findings(const View& view, std::span<ShownPattern> patterns) const;
 
+  uint64_t period_seconds() const { return period_seconds_; }
+
  private:
   bool passes(const ShownPattern& pattern) const;
   void link(const View& view, std::span<ShownPattern> patterns, bool must_pass) const;

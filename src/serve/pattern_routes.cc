@@ -99,6 +99,7 @@ void get_patterns(const Services& services, Call& call) {
   const size_t next = offset + page.size();
   call.reply(*view, json::object{{"version", view->info().version},
                                  {"batches", view->info().batches},
+                                 {"period_seconds", filter.period_seconds()},
                                  {"total", chosen.size()},
                                  {"next", next < chosen.size() ? json::value(next) : json::value()},
                                  {"patterns", page.take()}});

@@ -12,11 +12,11 @@ import pytest
 from conftest import clusters_in
 from promises.nemesis import Cluster, eventually
 from promises.workload import FIRST_HOUR
-from support.api import put
+from support.api import latest, put
 from support.browser import Browser
 from support.console import browser as browser
-from support.patterns import ATTACKS, GUESSER, SCANNER, SERVER, WORM, await_sources, row, usual
-from support.trial import tidecp
+from support.patterns import ATTACKS, GUESSER, SCANNER, SERVER, VICTIM, WORM, await_sources, row, usual
+from support.trial import StartCluster, tidecp
 from tidecp import Client
 
 SWEEPER = "192.0.2.11"
@@ -43,6 +43,17 @@ def test_leads_from_a_pattern_to_its_cells(cluster: Cluster, browser: Browser) -
         assert (len(browser.texts(".novelty rect")), browser.texts(".novelty td:last-child")) == (bins, [link])
         browser.click(".novelty a[href^='#/query']")
         browser.wait_for(".toolbar", f" of {cells} from")
+
+
+def test_the_link_has_all_cells_with_short_bins_and_hidden_hosts(start_cluster: StartCluster, browser: Browser) -> None:
+    cluster = start_cluster(1, "--bin-seconds", 60)
+    flood = "".join(f"11.0.{i >> 8}.{i & 255},{VICTIM},80,{FIRST_HOUR + 3 * 3600 + i},1\n" for i in range(1024))
+    assert put(cluster, "p/0", usual(range(6)) + flood).status == 200
+    latest(cluster)
+    for query in ("", "?hide=11.0.1.0/24"):
+        browser.open(f"{cluster.urls[0]}/#/new{query}")
+        browser.click(".novelty a[href^='#/query']")
+        browser.wait_for(".toolbar", " of 1,024 from")
 
 
 def test_a_hosts_page_has_its_patterns_and_they_lead_to_findings(cluster: Cluster, browser: Browser) -> None:

@@ -7,7 +7,7 @@ from pathlib import Path
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.record import Json
 from promises.workload import FIRST_HOUR, HEADER
-from support.access import Secured, secured
+from support.access import Secured, client_for, secured
 from support.api import ask, latest, put
 from support.patterns import (
     ATTACKS,
@@ -108,3 +108,18 @@ def test_a_bound_token_sees_only_its_sites_part(secured: Secured) -> None:
     shared = found["192.0.2.5"]
     assert set(labels(shared, "dst")) == {f"198.51.100.{i}" for i in range(100, 128)}
     assert (shared["shared"], shared["counts"]["flows"], shared["surprise"]) == (True, None, None)
+    as_ann = ("--ca-file", secured.keys / "ca.pem", "--token-file", secured.keys / "ann.token")
+    as_ann[-1].write_text(token)
+    assert "of an unknown number" in tidecp("patterns", "--url", cluster.urls[0], *as_ann, "--host", "192.0.2.5")
+
+
+def test_a_sweep_of_public_and_own_hosts_is_whole_for_each_site(secured: Secured) -> None:
+    cluster, sites = secured.cluster, ("north", "south")
+    sweep = "".join(row(WORM, f"{first}.3.{i >> 8}.{i & 255}", 445, 5) for first in (10, 11) for i in range(300))
+    for site in sites:
+        reply = ask(cluster, "PUT", f"/v1/batches/{site}/0?site={site}", f"{HEADER}\n{usual(range(6))}{sweep}")
+        assert reply.status == 200
+    await_sources(cluster, *(f"{WORM}@{it}" for it in sites))
+    for site in sites:
+        wanted = [it["counts"] for it in patterns(cluster, f"host={WORM}@{site}")]
+        assert [it["counts"] for it in client_for(cluster, secured.keys, site, "read").patterns()] == wanted

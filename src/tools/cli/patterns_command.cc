@@ -30,6 +30,7 @@ std::string labels_of(const json::value& pattern, std::string_view mode, const j
   const json::value& count = pattern.at("counts").at(mode);
   if (!count.is_null() && count.to_number<uint64_t>() > shown.size())
     shown.push_back(fmt::format("... {} in all", with_commas(count.to_number<uint64_t>())));
+  if (count.is_null() && shown.size() > 1) shown.emplace_back("... of an unknown number");
   return shown.empty() ? "unknown" : fmt::to_string(fmt::join(shown, ", "));
 }
 
