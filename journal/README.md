@@ -93,6 +93,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 ## Memory and disk
 
 - [A node's memory in a large cluster](memory.md)
+- [The memory of a load](memory-of-a-load.md)
 - [Refusing before the memory limit](memory-limit.md)
 - [Prices, budgets and spilling](memory-budgets.md)
 - [Sixteen bytes of disk, and when to save](disk.md)
@@ -187,6 +188,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [A listed scan is held](held-scans.md)
 - [Surveys that follow the change](incremental-surveys.md)
 - [One pass for a full survey](one-pass-surveys.md)
+- [Why a full survey still reads the window](surveys-and-the-window.md)
 - [Holding 125,000 findings](many-findings.md)
 - [Known-good entries](known-good.md)
 - [A status, an owner and notes for each finding](triage.md)
