@@ -15,6 +15,7 @@ class AnchorIndex {
  public:
   explicit AnchorIndex(std::span<const Anchor> anchors) {
     for (uint32_t number = 0; const Anchor& it : anchors) {
+      kinds_ |= 1 << static_cast<int>(it.kind);
       numbers_.try_emplace(it.digest(), number++);
       if (it.source != 0) {
         sources_.insert(it.source);
@@ -30,6 +31,7 @@ class AnchorIndex {
   void visit(uint64_t source, bool has_source, Target target, auto visit) const {
     const auto look_up = [&](std::initializer_list<Anchor::Kind> kinds) {
       for (const Anchor::Kind kind : kinds) {
+        if ((kinds_ >> static_cast<int>(kind) & 1) == 0) continue;
         const auto found = numbers_.find(anchor_of(kind, source, target).digest());
         if (found != numbers_.end()) visit(found->second);
       }
@@ -48,6 +50,7 @@ class AnchorIndex {
     return (word ^ word >> 32) * 0x9e3779b97f4a7c15 >> (64 - kMarkBits);
   }
 
+  int kinds_ = 0;  // A bit for each that it has.
   absl::flat_hash_map<uint64_t, uint32_t> numbers_;
   absl::flat_hash_set<uint64_t> sources_;
   std::unique_ptr<Marks> marks_ = std::make_unique<Marks>();

@@ -6,25 +6,16 @@
 #include "flows/schema.h"
 
 namespace tidecp::patterns {
-namespace {
 
 uint32_t computed_weight(double flows) {
   return std::max(1L, std::lround(std::min(std::log1p(flows), 100.0) / kWeightUnit));
 }
 
-const auto kSmallWeights = [] {
+const std::array<uint16_t, 1024> kSmallWeights = [] {
   std::array<uint16_t, 1024> weights{};
   for (size_t i = 0; i < weights.size(); ++i) weights[i] = computed_weight(static_cast<double>(i));
   return weights;
 }();
-
-}  // namespace
-
-uint32_t weight_of(float flows) {
-  if (flows < kSmallWeights.size() && flows == static_cast<float>(static_cast<int>(flows)))
-    return kSmallWeights[static_cast<int>(flows)];
-  return computed_weight(flows);
-}
 
 void Claims::add(Claims other) {
   blocks.merge(other.blocks);

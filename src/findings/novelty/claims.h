@@ -4,8 +4,14 @@
 
 namespace tidecp::patterns {
 
+extern const std::array<uint16_t, 1024> kSmallWeights;
+uint32_t computed_weight(double flows);
+
 // log1p of some flows, in kWeightUnit.
-uint32_t weight_of(float flows);
+inline uint32_t weight_of(float flows) {
+  const auto whole = static_cast<int>(std::min<float>(flows, kSmallWeights.size() - 1));
+  return static_cast<float>(whole) == flows ? kSmallWeights[whole] : computed_weight(flows);
+}
 
 // The blocks that anchors have claimed in one period, by the anchor's number and the site.
 struct Claims {

@@ -11,11 +11,6 @@ namespace {
 constexpr std::array kSourceKinds{Anchor::Kind::kSource, Anchor::Kind::kSourceHost,
                                   Anchor::Kind::kSourcePort};
 
-void sort(std::vector<Target>& targets) {
-  thread_local const hwy::Sorter sorter;
-  sorter(targets.data(), targets.size(), hwy::SortAscending());
-}
-
 template <class Item>
 void put_raw(wire::Writer& writer, const std::vector<Item>& items) {
   writer.varint(items.size());
@@ -39,6 +34,11 @@ void take(std::vector<Item>& to, std::vector<Item>& from) {
 
 }  // namespace
 
+void sort_targets(std::span<Target> targets) {
+  thread_local const hwy::Sorter sorter;
+  sorter(targets.data(), targets.size(), hwy::SortAscending());
+}
+
 SourceCount SourceCount::of(const Anchor& anchor, uint64_t births) {
   const auto kind = std::ranges::find(kSourceKinds, anchor.kind) - kSourceKinds.begin();
   return {anchor.source, anchor.target | kind, births};
@@ -52,7 +52,7 @@ Anchor SourceCount::anchor() const {
 // Equal words become one for each bit of their number. So a destination with half of all cells
 // sends its judge next to nothing.
 void Counts::flush() {
-  sort(waiting_);
+  sort_targets(waiting_);
   for (size_t first = 0, end = 0; first < waiting_.size(); first = end) {
     const Target target = waiting_[first];
     while (end < waiting_.size() && waiting_[end] == target) ++end;
@@ -101,7 +101,7 @@ Counts::Part joined(std::vector<Counts::Part> pieces) {
     take(whole.targets, piece.targets);
     take(whole.sources, piece.sources);
   }
-  sort(whole.targets);
+  sort_targets(whole.targets);
   std::ranges::sort(whole.sources);
   return whole;
 }

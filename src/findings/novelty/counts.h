@@ -5,6 +5,8 @@
 
 namespace tidecp::patterns {
 
+void sort_targets(std::span<Target> targets);
+
 // The births of one source: all of them, or those to one host or on one port.
 struct SourceCount {
   uint64_t source = 0;

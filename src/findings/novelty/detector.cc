@@ -60,8 +60,7 @@ std::vector<Sighting> sightings_of(Claims claims, const Followed& followed,
       activity.surprise = static_cast<float>(it.surprise * cells);
       earlier = static_cast<float>(it.earlier_surprise * cells);
       block.fibres = block.first_seen == start ? block.cells : 0;
-      block.anchors[{it.anchor.kind, 0, it.anchor.target & (kHostBits | kPortBits)}] = {start,
-                                                                                        start};
+      block.anchors[{it.anchor.kind, 0, endpoint_in(it.anchor.target)}] = {start, start};
     } else {
       activity.surprise = burst_surprise(cells, it.expected * cells / claimed[number]);
       if (activity.surprise < it.least_surprise) continue;

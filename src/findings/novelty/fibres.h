@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "findings/novelty/claims.h"
 #include "findings/novelty/fibre_memory.h"
 #include "tensor/store/cell_store.h"
 
@@ -10,21 +11,22 @@ namespace tidecp::patterns {
 // A fibre with its flows in one period.
 struct Fibre {
   tensor::Index source = 0;
-  tensor::Index host_index = 0;
-  Key host;
+  tensor::Index host = 0;
   uint64_t hash = 0;  // Of its keys, so it is the same on every worker.
+  Target target = 0;  // It has no sightings yet.
   float flows = 0;
-  uint16_t port = 0;
-  uint8_t level = 0;
 };
 
 // What anchors know a source by. It is never zero.
 inline uint64_t source_hash(Key source) { return hash(source, 7) | 1; }
 
-uint8_t level_of(float flows);
+inline uint32_t level_of(float flows) {
+  constexpr auto kStep = static_cast<uint32_t>(kLevelStep / kWeightUnit);
+  return std::min((weight_of(flows) + kStep / 2) / kStep, kMostLevel);
+}
 
 // Gives a tile's fibres of some times, a few hundred at once, but for unsure ones. Those of one
-// source follow each other, and so do those that it has to one host.
+// source follow each other.
 void read_fibres(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
                  tensor::Times times, absl::FunctionRef<void(std::span<const Fibre>)> visitor);
 
@@ -35,7 +37,7 @@ void see_all(std::span<const Fibre> fibres, FibreMemory& memory, uint32_t tick, 
   for (const Fibre& it : fibres.first(std::min(kAhead, fibres.size()))) memory.prefetch(it.hash);
   for (size_t i = 0; i < fibres.size(); ++i) {
     if (i + kAhead < fibres.size()) memory.prefetch(fibres[i + kAhead].hash);
-    visit(fibres[i], memory.see(fibres[i].hash, fibres[i].level, tick, learns));
+    visit(fibres[i], memory.see(fibres[i].hash, level_in(fibres[i].target), tick, learns));
   }
 }
 

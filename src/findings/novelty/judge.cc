@@ -91,7 +91,7 @@ class Judge {
     uint32_t births = 0;
     Target last = kRepeatBits;
     for (const Target word : words) {
-      const Target target = word & (kHostBits | kPortBits);
+      const Target target = endpoint_in(word);
       if (sightings_in(word) != kBirth || std::exchange(last, target) == target) continue;
       by_port_.add(port_in(word), 1);
       ++births;
@@ -149,7 +149,7 @@ class Judge {
       uint32_t settled = 0;
       for (const Target word : words) settled += settled_in(word);
       if (settled >= std::max(kLeastRegulars, 2 * births_in(words)))
-        found_.services.emplace_back(settled, words[0] & (kHostBits | kPortBits));
+        found_.services.emplace_back(settled, endpoint_in(words[0]));
     });
   }
 

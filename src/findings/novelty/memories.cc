@@ -6,8 +6,14 @@
 namespace tidecp::patterns {
 namespace {
 
-constexpr double kRecurringPeriods = 3;  // There is room for the cells of so many.
-constexpr double kSpareRoom = 1.5;
+constexpr double kRecurringPeriods = 2.5;  // There is room for the cells of so many.
+
+// A memory that is too small is made anew from the cells, so one of a growing window gets room for
+// the rest of its first day, up to the second.
+constexpr double kSpareRoom = 1.15;
+constexpr double kGrowingRoom = 3;
+constexpr size_t kMostExcess = 2;
+constexpr size_t kLeastExcessBytes = 64 << 10;
 
 // A small tensor gets this many slots in all, and so next to no mistakes.
 constexpr double kLeastSlots = 1 << 19;
@@ -77,7 +83,17 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
   const std::vector<tensor::Labels> labels = store.labels();
   learnt = learnt.last(std::min<size_t>(learnt.size(), FibreMemory::kTicks));
 
-  // What is remembered of periods that have left the store is kept only if it needs no more room.
+  const auto is_stored = [&](const Period& period) {
+    return std::ranges::any_of(store.tiles(),
+                               [&](auto& it) { return cells_in(it, period, labels) > 0; });
+  };
+  const std::span<const Period> stored(std::ranges::find_if(learnt, is_stored), learnt.end());
+  const double growth =
+      stored.size() < learnt.size()
+          ? 1
+          : std::clamp(FibreMemory::kTicks / (1e-9 + learnt.size() + coming.size()), 1.0,
+                       kGrowingRoom);
+
   struct Need {
     double single = 0;
     double recurring = 0;
@@ -104,26 +120,25 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
     bytes += 2 * it.single + 4 * it.recurring;
   }
   const double slack = std::clamp(kLeastSlots / slots, 1.0, kMostSlack);
-  const double room = std::min(slack * kSpareRoom, most_bytes / bytes);
+  const double room = std::min(slack * kSpareRoom * growth, most_bytes / bytes);
+  const double least_room = std::min(slack / kSpareRoom, room / kSpareRoom / kSpareRoom);
 
   parallel_for(groups_.size(), [&](size_t i, int /*slot*/) {
     Group& group = groups_[i];
-    const FibreMemory::Size wanted{static_cast<size_t>(needs[i].single * room),
-                                   static_cast<size_t>(needs[i].recurring * room)};
+    const auto size_for = [&](double times) {
+      return FibreMemory::Size{
+          static_cast<size_t>(needs[i].single * times),
+          static_cast<size_t>(needs[i].recurring * std::min(times, slack * kSpareRoom))};
+    };
+    const FibreMemory::Size wanted = size_for(room);
     if (group.memory) {
-      const auto ratio = static_cast<double>(wanted.bytes() + 256) / group.memory->size().bytes();
-      const bool is_far_too_large = ratio < (room < kSpareRoom ? 0.5 : 0.1);
-      if ((ratio < kSpareRoom && !is_far_too_large) || wanted.bytes() == 0) return;
+      const FibreMemory::Size own = group.memory->size();
+      const FibreMemory::Size least = size_for(least_room);
+      const bool is_too_small = own.single < least.single || 2 * own.recurring < least.recurring;
+      const bool is_too_large = own.bytes() > kMostExcess * wanted.bytes() + kLeastExcessBytes;
+      if (!is_too_small && !is_too_large) return;
     }
     group.memory = nullptr;
-    std::vector<Period> stored;
-    for (const Period& period : learnt) {
-      const auto has_cells = [&](const tensor::Tile& it) {
-        return cells_in(it, period, labels) > 0;
-      };
-      if (!stored.empty() || std::ranges::any_of(store.tiles(), has_cells))
-        stored.push_back(period);
-    }
     const uint32_t first = !stored.empty() ? stored[0].tick : coming.empty() ? 0 : coming[0].tick;
     group.memory = std::make_shared<FibreMemory>(wanted, first + kSettlingTicks);
     for (const Period& period : stored) {

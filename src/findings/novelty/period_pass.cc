@@ -1,7 +1,6 @@
 #include "findings/novelty/period_pass.h"
 
 #include "base/parallel.h"
-#include "findings/sites.h"
 #include "flows/schema.h"
 
 namespace tidecp::patterns {
@@ -20,10 +19,6 @@ std::vector<Anchor> anchors_of(const Items& items, auto anchor_of) {
   return anchors;
 }
 
-Target host_target_of(Key source, Key host) {
-  return host_target(host, findings::circle_of(source, host));
-}
-
 }  // namespace
 
 // One thread's part of count().
@@ -34,15 +29,19 @@ class PeriodPass::Counter {
 
   void read(size_t tile, FibreMemory& memory) {
     range_ = terms_.store.tiles()[tile].range;
-    kept_ = &pass_.kept_[tile];
     source_ = {};
+    kept_size_ = 0;
+    kept_.sources.clear();
     read_fibres(terms_.store.tiles()[tile], pass_.labels_, terms_.period.times(),
                 [&](std::span<const Fibre> some) {
+                  fibres += some.size();
+                  kept_.fibres.resize(std::max(kept_.fibres.size(), kept_size_ + some.size()));
                   see_all(some, memory, terms_.period.tick, terms_.learns,
                           [&](const Fibre& it, FibreMemory::Past past) { add(it, past); });
                 });
     end_source();
-    kept_->fibres.shrink_to_fit();
+    if (!terms_.claims) return;
+    pass_.kept_[tile] = {{kept_.fibres.data(), kept_.fibres.data() + kept_size_}, kept_.sources};
   }
 
   Counts counts;
@@ -74,52 +73,58 @@ class PeriodPass::Counter {
   }
 
   void add(const Fibre& fibre, FibreMemory::Past past) {
-    ++fibres;
     new_fibres += past.sightings == kBirth ? 1 : 0;
     if (fibre.source != source_.index) begin_source(fibre.source);
-    if (source_.is_left_out) return;
-    if (source_.has_excuses && terms_.known_good.covers(source_.key, fibre.host, {0, fibre.port}))
-      return;
+    if (source_.is_left_out || (source_.has_excuses && is_excused(fibre))) return;
     source_.is_new &= past.sightings != kSettled;
-    const Target host = host_target_of(source_.key, fibre.host);
-    if (past.sightings > kBirth && follow(fibre, host, past.age)) past.sightings = kSettled;
-    const Target target = target_of(host, fibre.port, past.sightings, fibre.level);
+    if (past.sightings > kBirth && follow(fibre, past.age)) past.sightings = kSettled;
+    const Target target = target_of(fibre.target, 0, past.sightings, 0);
     counts.add(target);
-    if (past.sightings == kSettled) return;
-    if (terms_.claims) kept_->fibres.push_back({fibre.host_index, fibre.flows, fibre.port, past});
-    if (past.sightings == kBirth) births_.push_back(target);
+    kept_.fibres[kept_size_] = {with_level(target, std::min<uint32_t>(past.age, kMostLevel)),
+                                fibre.host, fibre.flows};
+    kept_size_ += past.sightings != kSettled ? 1 : 0;
   }
 
-  bool follow(const Fibre& fibre, Target host, uint32_t age) {
+  bool is_excused(const Fibre& fibre) const {
+    return terms_.known_good.covers(source_.key, pass_.labels_[kDst][fibre.host],
+                                    {0, port_in(fibre.target)});
+  }
+
+  bool follow(const Fibre& fibre, uint32_t age) {
     uint32_t first = UINT32_MAX;
     const uint64_t born = pass_.start_at_age(age);
-    pass_.followed_.visit(source_.hash, source_.is_followed, target_of(host, fibre.port, 0, 0),
-                          [&](uint32_t number) {
-                            const Burst burst = terms_.followed[number].second;
-                            if (burst.first <= born && born <= burst.last)
-                              first = std::min(first, number);
-                          });
+    pass_.followed_.visit(source_.hash, source_.is_followed, fibre.target, [&](uint32_t number) {
+      const Burst burst = terms_.followed[number].second;
+      if (burst.first <= born && born <= burst.last) first = std::min(first, number);
+    });
     if (first == UINT32_MAX) return false;
-    if (terms_.claims)
-      claimant_.claim(first, {source_.key, fibre.host, fibre.port, fibre.flows, born});
+    if (terms_.claims) {
+      claimant_.claim(first, {source_.key, pass_.labels_[kDst][fibre.host], port_in(fibre.target),
+                              fibre.flows, born});
+    }
     return true;
   }
 
   void end_source() {
-    const size_t end = kept_->fibres.size();
-    if (end > (kept_->sources.empty() ? 0 : kept_->sources.back().second))
-      kept_->sources.emplace_back(source_.index, end);
-    if (births_.empty()) return;
-    const bool is_whole = overlap(range_, slice_of(source_.key)) == slice_of(source_.key);
-    const size_t least = is_whole ? kLeastBirths : births_.size() > kManyBirths ? 2 : 1;
-    for (const Target it : births_) ++births_by_port[PortShares::bucket_of(port_in(it))];
-    if (births_.size() >= least && is_whole && source_.is_new) {
-      std::erase_if(births_, [&](Target it) {
-        return terms_.services.contains(it & (kHostBits | kPortBits));
-      });
+    const size_t first = kept_.sources.empty() ? 0 : kept_.sources.back().second;
+    if (first == kept_size_) return;
+    kept_.sources.emplace_back(source_.index, kept_size_);
+    births_.resize(kept_size_ - first);
+    size_t births = 0;
+    for (size_t i = first; i < kept_size_; ++i) {
+      const Target target = kept_.fibres[i].target;
+      const int is_birth = sightings_in(target) == kBirth ? 1 : 0;
+      births_by_port[PortShares::bucket_of(port_in(target))] += is_birth;
+      births_[births] = endpoint_in(target);
+      births += is_birth;
     }
+    births_.resize(births);
+    const Range slice = slice_of(source_.key);
+    const bool is_whole = range_.first <= slice.first && slice.last <= range_.last;
+    const size_t least = is_whole ? kLeastBirths : births > kManyBirths ? 2 : 1;
+    if (births >= least && is_whole && source_.is_new)
+      std::erase_if(births_, [&](Target it) { return terms_.services.contains(it); });
     if (births_.size() >= least) count_births(least);
-    births_.clear();
   }
 
   void count_births(size_t least) {
@@ -128,6 +133,7 @@ class PeriodPass::Counter {
         counts.add(SourceCount::of(anchor_of(kind, source_.hash, target), births));
     };
     add(kSource, 0, births_.size());
+    sort_targets(births_);
     for (size_t first = 0, end = 0; first < births_.size(); first = end) {
       for (; end < births_.size() && ((births_[end] ^ births_[first]) & kHostBits) == 0; ++end)
         by_port_.add(port_in(births_[end]), 1);
@@ -142,9 +148,10 @@ class PeriodPass::Counter {
   const Terms& terms_;
   Claimant& claimant_;
   Range range_;  // Of the tile.
-  KeptOfTile* kept_ = nullptr;
+  KeptOfTile kept_;
+  size_t kept_size_ = 0;  // Its fibres have spare room after so many.
   Source source_;
-  std::vector<Target> births_;  // Of that source.
+  tensor::Buffer<Target> births_;  // Of that source.
   PortCounter by_port_;
 };
 
@@ -186,7 +193,6 @@ PeriodPass::Counted PeriodPass::count(std::span<Memories::Group> groups, size_t 
 }
 
 Claims PeriodPass::claim(std::span<const Candidate> candidates) {
-  constexpr size_t kAhead = 16;
   const AnchorIndex index(anchors_of(candidates, &Candidate::anchor));
   parallel_for(candidates.empty() ? 0 : kept_.size(), [&](size_t tile, int slot) {
     const KeptOfTile kept = std::move(kept_[tile]);
@@ -196,22 +202,22 @@ Claims PeriodPass::claim(std::span<const Candidate> candidates) {
       const uint64_t hash = source_hash(source);
       const bool has_source = index.has_source(hash);
       for (; i < end; ++i) {
-        if (i + kAhead < kept.fibres.size()) labels_[kDst].prefetch(kept.fibres[i + kAhead].host);
-        const auto [host_index, flows, port, past] = kept.fibres[i];
-        const Key host = labels_[kDst][host_index];
+        const auto [aged, host_index, flows] = kept.fibres[i];
+        const Target target = with_level(aged, level_of(flows));
         uint32_t first = UINT32_MAX;
         // A burst also takes second sightings, since the memory mistakes some births for those.
-        index.visit(hash, has_source,
-                    target_of(host_target_of(source, host), port, past.sightings, level_of(flows)),
-                    [&](uint32_t number) {
-                      if (past.sightings <= kBirth + 1 || candidates[number].anchor.kind == kFibre)
-                        first = std::min(first, number);
-                    });
+        index.visit(hash, has_source, target, [&](uint32_t number) {
+          if (sightings_in(target) <= kBirth + 1 || candidates[number].anchor.kind == kFibre)
+            first = std::min(first, number);
+        });
         if (first == UINT32_MAX) continue;
+        const Key host = labels_[kDst][host_index];
+        const uint32_t port = port_in(target);
         const bool is_single = candidates[first].anchor.kind == kFibre;
         if (is_single && terms_.known_good.excuses_call(source, host, {0, port})) continue;
-        claimants_[slot].claim(terms_.followed.size() + first,
-                               {source, host, port, flows, start_at_age(is_single ? past.age : 0)});
+        claimants_[slot].claim(
+            terms_.followed.size() + first,
+            {source, host, port, flows, start_at_age(is_single ? level_in(aged) : 0)});
       }
     }
   });

@@ -9,7 +9,7 @@
 
 namespace tidecp::patterns {
 
-// One worker's reading of its cells of one period. It reads them once, and keeps twelve bytes of
+// One worker's reading of its cells of one period. It reads them once, and keeps 16 bytes of
 // each fibre that a candidate may yet claim. It borrows its terms.
 class PeriodPass {
  public:
@@ -32,7 +32,7 @@ class PeriodPass {
   };
 
   // What a period's cell takes of memory during a pass, with its counts on their way.
-  static constexpr double kCellBytes = 24;
+  static constexpr double kCellBytes = 28;
 
   explicit PeriodPass(const Terms& terms);
 
@@ -48,13 +48,12 @@ class PeriodPass {
 
  private:
   struct Kept {
+    Target target;  // With its age in the place of its level.
     tensor::Index host;
     float flows;
-    uint16_t port;
-    FibreMemory::Past past;
   };
   struct KeptOfTile {
-    std::vector<Kept> fibres;
+    tensor::Buffer<Kept> fibres;
     std::vector<std::pair<tensor::Index, uint32_t>> sources;  // With the end of their fibres.
   };
   class Counter;

@@ -71,7 +71,8 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn tu
   if (!turn.learns) return expected;
   if (found != by_anchor_.end()) {
     found->second = rate;
-  } else if (by_anchor_.size() < turn.most_anchors) {
+  } else if ((rate.burst > 0 || count >= prior + kLeastBirths) &&
+             by_anchor_.size() < turn.most_anchors) {
     by_anchor_.emplace(anchor.digest(), rate);
   }
   return expected;

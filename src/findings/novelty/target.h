@@ -29,18 +29,24 @@ inline constexpr uint32_t kMostLevel = 31;
 
 // A network is a /16 of IPv4 or a /64 of IPv6. Each `circle` of callers has its own targets.
 constexpr Target host_target(Key host, uint64_t circle) {
-  if (host.low >> 32 != 0xffff)
-    return (mix(host.high + mix(circle)) & kNetworkBits) | mix(host.low) >> 48 << 28;
-  // The networks of one site get different hashes.
+  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
+  const uint64_t upper = host.high + circle;
+  const bool is_ipv4 = host.low >> 32 == 0xffff;
+  // No two IPv4 networks of one site get the same hash.
   const uint64_t network =
-      (host.low >> 16 & 0xffff) * 0x9e377 + ((host.high + circle) * 0x9e3779b97f4a7c15 >> 44);
-  return network << 44 | (host.low & 0xffff) << 28;
+      ((upper ^ upper >> 32) * kOdd >> 44) + (is_ipv4 ? host.low >> 16 : 0) * 0x9e377;
+  return network << 44 | (is_ipv4 ? host.low & 0xffff : (host.low ^ host.low >> 32) * kOdd >> 48)
+                             << 28;
 }
 
 constexpr Target target_of(Target host, uint32_t port, uint32_t sightings, uint32_t level) {
   return host | port << 12 | sightings << 9 | level << 4;
 }
 
+constexpr Target with_level(Target target, uint32_t level) {
+  return (target & ~(Target{kMostLevel} << 4)) | level << 4;
+}
+constexpr Target endpoint_in(Target target) { return target & (kHostBits | kPortBits); }
 constexpr uint32_t port_in(Target target) { return target >> 12 & 0xffff; }
 constexpr uint32_t sightings_in(Target target) { return target >> 9 & 7; }
 constexpr uint32_t level_in(Target target) { return target >> 4 & kMostLevel; }

@@ -79,7 +79,10 @@ double likeness(const Factor& one, const Factor& other) {
   return shared / (2 - shared);
 }
 
-void FactorBuilder::add(Key label, uint64_t weight) {
+void FactorBuilder::flush() {
+  const Key label = last_.label;
+  const uint64_t weight = std::exchange(last_.weight, 0);
+  if (weight == 0) return;
   if (weights_.empty()) factor_.span = {label, label};
   factor_.span = {std::min(factor_.span.first, label), std::max(factor_.span.last, label)};
   if (factor_.is_sample() && hash(label) >= factor_.cutoff) return;
@@ -90,6 +93,7 @@ void FactorBuilder::add(Key label, uint64_t weight) {
 }
 
 Factor FactorBuilder::finish() {
+  flush();
   factor_.cutoff = std::min(factor_.cutoff, cutoff_for(weights_));
   for (const auto& [label, weight] : weights_) {
     if (hash(label) < factor_.cutoff) factor_.loadings.push_back({label, weight});

@@ -48,10 +48,16 @@ double likeness(const Factor& one, const Factor& other);
 // Its memory is bounded, however many labels it is given.
 class FactorBuilder {
  public:
-  void add(Key label, uint64_t weight);
+  void add(Key label, uint64_t weight) {
+    if (label != last_.label) flush();
+    last_ = {label, last_.weight + weight};
+  }
   Factor finish();
 
  private:
+  void flush();
+
+  Loading last_;  // Labels often come in runs.
   Factor factor_;
   absl::flat_hash_map<Key, uint64_t> weights_;
 };
