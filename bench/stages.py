@@ -33,6 +33,7 @@ STAGES = {
     "rounds": r"cp::absorb",
     "apply": r"CellStore::apply",
     "merge": r"CellStore::compact",
+    "patterns": r"patterns::|PatternSearches",
     "surveys": r"findings::|[sS]urvey",
     "saves": r"Saves::|engine::save|sealed::|objects::|engine::file_cells",
     "delivery": r"deliver_round|fetch_own_stripes|DeliveryLog",

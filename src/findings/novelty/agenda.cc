@@ -35,15 +35,18 @@ void drop_early_strays(Counts& periods) {
   periods.erase(periods.begin(), periods.begin() + static_cast<ptrdiff_t>(strays));
 }
 
-// A stray row of a later time closes no period.
-size_t count_closed(const Counts& periods, const Progress& listed) {
-  uint64_t later = 0;
+// A period is closed once the next have enough cells. So neither a stray row nor a sensor whose
+// clock is far ahead closes it.
+size_t count_closed(const Counts& periods, const Agenda::Situation& now) {
   for (size_t i = periods.size(); i-- > 0;) {
     const auto [start, cells] = periods[i];
+    const auto later = std::span(periods).subspan(i + 1);
+    uint64_t next_cells = 0;
+    for (const auto [next, count] : later) {
+      if (later.size() >= kMostOpen || next - start <= kMostOpen * now.period_seconds) next_cells += count;
+    }
     const uint64_t usual = std::min(cells, periods[i > 0 ? i - 1 : i].second);
-    if (listed.closed.contains(start) || (later > 0 && later >= kClosingShare * usual))
-      return i + 1;
-    later += cells;
+    if (now.listed.closed.contains(start) || next_cells >= kClosingShare * usual) return i + 1;
   }
   return 0;
 }
@@ -74,7 +77,7 @@ bool must_judge_again(std::span<const Counts::value_type> closed, const Agenda::
 Agenda Agenda::of(const Situation& now) {
   Counts periods(now.cells.begin(), now.cells.end());
   drop_early_strays(periods);
-  const size_t end = count_closed(periods, now.listed);
+  const size_t end = count_closed(periods, now);
   const auto closed = std::span(periods).first(end).last(std::min(end, kMostClosed));
 
   Agenda agenda{.judges_again = must_judge_again(closed, now)};

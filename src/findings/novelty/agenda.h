@@ -19,6 +19,7 @@ struct Agenda {
     Progress listed;                     // That of the listed patterns.
     std::optional<uint64_t> learnt;      // The workers' newest period.
     uint64_t known_good = 0;             // As in Progress.
+    uint64_t period_seconds = 0;
   };
 
   static Agenda of(const Situation& now);

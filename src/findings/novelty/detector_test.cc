@@ -189,7 +189,7 @@ TEST(Detector, LateRowsOfASmallTensorAreJudged) {
 
 TEST(Detector, StrayRowsOfOtherTimesChangeNothing) {
   Scene scene = many_attacks();
-  scene.add(client(1), kServer, 22, 500);
+  for (uint32_t i = 0; i < 40; ++i) scene.add(client(i), kServer, 22, 500, 3);
   for (const int64_t hour : {-300, -2, -1}) scene.add(client(1), kServer, 22, hour);
   const Detector::Result result = scene.search();
   EXPECT_EQ(shapes_of(result), shapes_of(many_attacks().search()));
