@@ -43,7 +43,8 @@ size_t count_closed(const Counts& periods, const Agenda::Situation& now) {
     const auto later = std::span(periods).subspan(i + 1);
     uint64_t next_cells = 0;
     for (const auto [next, count] : later) {
-      if (later.size() >= kMostOpen || next - start <= kMostOpen * now.period_seconds) next_cells += count;
+      if (later.size() >= kMostOpen || next - start <= kMostOpen * now.period_seconds)
+        next_cells += count;
     }
     const uint64_t usual = std::min(cells, periods[i > 0 ? i - 1 : i].second);
     if (now.listed.closed.contains(start) || next_cells >= kClosingShare * usual) return i + 1;

@@ -165,7 +165,8 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
     for (const auto& [start, it] : more)
       sum[start] = {sum[start].first + it.first, std::max(sum[start].second, it.second)};
   });
-  Agenda::Situation now{.listed = listed.progress, .known_good = terms.known_good_digest, .period_seconds = seconds};
+  Agenda::Situation now{
+      .listed = listed.progress, .known_good = terms.known_good_digest, .period_seconds = seconds};
   if (!learnt_.empty()) now.learnt = learnt_.back().start;
   std::map<uint64_t, uint64_t> last_sources;
   for (const auto& [start, it] : census) {

@@ -1,7 +1,6 @@
 #include "findings/patterns/ranking.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "flows/schema.h"
 
@@ -11,9 +10,9 @@ namespace {
 constexpr uint64_t kDayPeriods = 24;
 constexpr double kHalfScoreSurprise = 20;  // The first of a group has a score of a half with this,
 constexpr double kHalfScorePlace = 10;     // and so many before it in its group halve that.
-constexpr uint64_t kStayingCells = 5;      // For each fibre.
-constexpr uint64_t kStayingGroup = 15;
-constexpr double kStayedShare = 0.5;
+constexpr double kServiceDensity = 0.1;    // Of cells, for each pair of source and destination.
+constexpr uint64_t kServiceGroup = 15;
+constexpr double kServiceShare = 0.5;
 constexpr double kEarlierDayShare = 0.25;
 
 }  // namespace
@@ -21,12 +20,12 @@ constexpr double kEarlierDayShare = 0.25;
 Merit Merit::of(uint64_t id, const Block& whole, uint64_t newest, uint64_t period_seconds) {
   Merit merit{id, whole.periods.size() > 1};
   for (const Factor& factor : whole.factors) merit.group = 2 * merit.group + !factor.dominant();
-  // New hosts and services that have come to stay would otherwise lead half of the shapes.
-  const int wide_modes = std::popcount(merit.group % (1 << kLabelModes));
-  const bool stays = whole.has_burst() && !whole.factors[flows::kDst].dominant() &&
-                     whole.cells > kStayingCells * whole.fibres;
-  merit.has_stayed = wide_modes == kLabelModes || stays;
-  if (merit.has_stayed) merit.group = kStayingGroup;
+  const auto pairs =
+      static_cast<double>(whole.label_count(flows::kSrc)) * whole.label_count(flows::kDst);
+  merit.is_service = !whole.factors[flows::kSrc].dominant() &&
+                     !whole.factors[flows::kDst].dominant() &&
+                     whole.cells >= kServiceDensity * pairs;
+  if (merit.is_service) merit.group = kServiceGroup;
   for (const auto& [start, activity] : whole.periods) merit.surprise += activity.surprise;
   merit.is_recent = whole.last_seen() + kDayPeriods * period_seconds > newest;
   return merit;
@@ -45,7 +44,7 @@ std::vector<Ranked> rank(std::span<const Merit> merits) {
     const double turn = kHalfScorePlace / (kHalfScorePlace + places[merit.group]++);
     it.score = static_cast<float>(turn * merit.surprise / (merit.surprise + kHalfScoreSurprise) *
                                   (merit.is_recent ? 1 : kEarlierDayShare) *
-                                  (merit.has_stayed ? kStayedShare : 1));
+                                  (merit.is_service ? kServiceShare : 1));
   }
   std::ranges::stable_sort(ranked, std::greater(), &Ranked::score);
   return ranked;

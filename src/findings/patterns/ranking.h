@@ -12,7 +12,7 @@ struct Merit {
   uint64_t group = 0;  // Its shape: whether it has one or many labels in each of the four modes.
   double surprise = 0;
   bool is_recent = true;    // It was active in the last day.
-  bool has_stayed = false;  // It looks like a new host or service that is now in use.
+  bool is_service = false;  // Several sources share several destinations, as with a new service.
 
   // `newest` is the start of the last closed period.
   static Merit of(uint64_t id, const Block& whole, uint64_t newest, uint64_t period_seconds);
