@@ -28,4 +28,4 @@ The longest single test is that of forgotten ids, at 240 s. The next gain would 
 
 One whole run failed although its tests and linters had passed, and only the end of its log was kept. That left the sanitizers' stage, whose 200 seeds all pass by themselves.
 A seed was taken for hung after 600 s by the clock, and the stage runs at the lowest priority. Seed 54 takes 83 s of processor time there, and the next longest 33 s. So it fails once it gets under a seventh of a core, and in two earlier runs the stage had taken 679 and 1,089 s.
-That is the likely cause, and we have not seen it happen. The limit is now 600 s of processor time, which catches any loop. A seed never waits for real time. And a run now ends with the last lines of each stage that failed.
+That is the likely cause, and we have not seen it happen. The limit is now 600 s of processor time, which catches any loop. We thought that a seed never waits for real time, but [it can](review-of-changed-tests.md#sites-limits-and-a-seeds-time), so one that is idle for two minutes is ended too. And a run now ends with the last lines of each stage that failed.

@@ -306,3 +306,14 @@ A second reader found the first two as strict as before. The first no longer cov
 | `test_later_hours_get_into_a_cluster_that_a_surge_has_filled` | It waits for a version with a window before it fills the cluster. No assertion changed. | It failed once with `memory_busy`, a second after the start. In 12 of 12 starved probes the surge was first refused while version 1, which has no window, was the latest. The reserve for later hours needs a window, so the small batch then passed only if the surge had left room for it. The failure itself did not recur. |
 | `Teams.AnyOneLostChunkFailsTheTeamWithNoSuspect` | The copy is lost too. | [Small parcels are sent again](resent-parcels.md). |
 | `test_too_many_rows_are_refused` | A `limit` is now answered, and compared with the rows. | [First rows](first-rows.md). |
+
+## Sites, limits and a seed's time
+
+Read by someone who wrote none of these changes.
+
+| Change | As strict? |
+|---|---|
+| `test_a_site_excuses_no_traffic_of_another` replaces a known issue's test | Stricter. It has the old scene, counts south's findings where the old one wanted any, and adds the other direction, an entry by peer, a change of the table and a restart |
+| `test_a_known_good_entry_shows_no_words_of_another_site` | Stricter. South's entry for a host that has moved to north was shown without its words, and is now left out. The list is still compared whole |
+| `limits_test` | Yes. Every old file and value is still there. It gains `memory.high` and quotas of both versions |
+| A seed gets 600 s of processor time, and not of the clock | **It was not.** It catches any loop, and the scheduler reports tasks that all wait. But tasks share one thread, and the node's code has real mutexes and `call_once`, as in `Binding`, `CachedFile` and `Layer`. If a task were suspended inside one, the next would sleep for ever, and the run would hang and name no seed. We know of no such place, but only comments forbid one. `simulate` now also ends a seed that has used under 10 ms in two minutes |

@@ -25,6 +25,8 @@ The browser may come back to another node than the one that sent it away.
 
 A person's sessions share one role, and providers let people choose their `preferred_username`. So someone could have taken an admin's name first, and been raised when the admin signed in. The entry therefore holds a hash of the issuer and `sub`, and refuses another account. The prefix `sso:` keeps a person from being `admin.token`.
 
+A second reader found two ways past that. An admin who had lost all groups was refused at a new sign-in and kept the old sessions. And one whose name had changed got a second entry, so the first kept its role, and revoking the new name missed it. Each sign-in now ends such sessions of its account.
+
 A restore suspends named tokens until an admin has checked them. Sessions are dropped instead, since signing in again is one click.
 
 ## Several groups

@@ -30,6 +30,17 @@ void start(oidc::SignIn& sign_in, Call& call) {
   call.reply(json::object{{"url", url}, {"attempt", attempt}});
 }
 
+// The latest sign-in decides for all of an account's sessions. A new session brings its role to
+// those of the same name, which leaves those of a former name, and all if it gave no access.
+void end_outdated_sessions(AccessService& access, const oidc::Person& person) {
+  const auto tokens = access.tokens();
+  for (const auto& [name, token] : *tokens) {
+    if (token.hash != person.account || (person.token && name == person.name)) continue;
+    for (const auto& [session, end] : token.sessions)
+      access.change_tokens(ledger::EndSession{name, session});
+  }
+}
+
 // Returns its secret.
 std::string begin_session(AccessService& access, const oidc::Person& person) {
   if (!person.token) {
@@ -65,6 +76,7 @@ void finish(const Services& services, oidc::SignIn& sign_in, Call& call) {
   access::Request request{person.name, "POST", "/sign-in/finish", json::serialize(facts)};
   services.access.log(AccessService::Series::kChanges, request);
   try {
+    end_outdated_sessions(services.access, person);
     call.reply(json::object{{"token", begin_session(services.access, person)}});
   } catch (const std::exception& error) {
     request.error = error.what();

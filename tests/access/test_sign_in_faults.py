@@ -20,6 +20,7 @@ import pytest
 from conftest import clusters_in
 from promises.nemesis import Node, eventually
 from promises.record import Json
+from promises.transport import Transport
 from support.access import Secured
 from support.company import Authority
 
@@ -137,6 +138,20 @@ def test_a_token_that_is_not_for_this_sign_in_is_refused(visitor: Visitor) -> No
     for changes, cause in faults:
         status, reply = visitor.sign_in(**changes)
         assert (status, cause in reply["error"]) == (400, True), changes
+
+
+@pytest.mark.parametrize(("name", "groups", "status"), [("bob", [], 403), ("robert", ["north"], 200)])
+def test_a_refusal_or_a_new_name_ends_the_old_sessions(
+    visitor: Visitor, name: str, groups: list[str], status: int
+) -> None:
+    def standing(reply: tuple[int, Json]) -> int:
+        return Transport(reply[1]["token"], visitor.keys / "ca.pem").get(f"{visitor.node.url}/v1/whoami").status
+
+    old = visitor.sign_in(sub="b", preferred_username="bob")
+    assert visitor.sign_in(sub="another", preferred_username="bob", groups=groups)[0] == 403
+    assert standing(old) == 200
+    assert visitor.sign_in(sub="b", preferred_username=name, groups=groups)[0] == status
+    assert standing(old) == 401
 
 
 def test_one_address_cannot_keep_others_from_signing_in(visitor: Visitor) -> None:

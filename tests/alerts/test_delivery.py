@@ -77,6 +77,20 @@ def test_a_receiver_gets_the_pause_that_it_asks_for(feed: Feed, plant: Plant, is
     assert times[1] >= times[0] + 2
 
 
+def test_a_receivers_words_make_no_lines_in_the_log(feed: Feed, plant: Plant) -> None:
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(500)
+            self.end_headers()
+            self.wfile.write(b"<html>\r\n\x1b[2Jbroken")
+
+    scan(feed, 1)
+    forward = plant.forward(feed.cluster, "--webhook", serve(plant, Handler))
+    forward.await_output("(HTTP 500)")
+    assert "<html>   [2Jbroken (HTTP 500)" in forward.log.read_text()
+
+
 def test_all_but_loopback_is_reached_through_the_proxy(
     feed: Feed, plant: Plant, monkeypatch: pytest.MonkeyPatch
 ) -> None:

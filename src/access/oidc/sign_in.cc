@@ -103,9 +103,10 @@ class SignIn::Provider {
       add_user_info(web, known, text(tokens, "access_token"), claims);
 
     Person person{name_of(claims), text(claims, "sub"), texts(claims, settings_.groups_claim)};
+    person.account = access::hash_of(settings_.issuer + ' ' + person.subject);
     if (std::optional<Rights> rights = settings_.rights_of(person.groups)) {
       person.token = {.role = rights->role,
-                      .hash = access::hash_of(settings_.issuer + ' ' + person.subject),
+                      .hash = person.account,
                       .created = now,
                       .sites = std::move(rights->sites),
                       .until = now + settings_.session_seconds};

@@ -16,6 +16,7 @@ struct Person {
   std::string name;     // As the cluster knows them: see access::is_person().
   std::string subject;  // The provider's lasting id.
   std::vector<std::string> groups;
+  Bytes account;                       // The hash of issuer and subject that their token holds.
   std::optional<access::Token> token;  // With no session yet. None if no group gives access.
 };
 

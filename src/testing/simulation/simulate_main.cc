@@ -7,6 +7,7 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <csignal>
 #include <thread>
 
 #include "testing/simulation/trial.h"
@@ -14,8 +15,9 @@
 namespace tidecp::simulation {
 namespace {
 
-// Of processor time, since a busy machine may give a job little. A seed never waits for real time.
+// Of processor time, since a busy machine may give a job little.
 constexpr itimerval kMostForOneSeed{.it_interval = {}, .it_value = {.tv_sec = 600, .tv_usec = 0}};
+constexpr unsigned kMostIdleSeconds = 120;
 constexpr size_t kMostJobs = 256;
 
 struct Settings {
@@ -54,8 +56,22 @@ void play(const Settings& settings, uint64_t seed, Board& board, Marks& seeds_by
   for (const auto& [mark, count] : trial.cluster.marks()) ++seeds_by_mark[mark];
 }
 
+// All tasks share one thread. So if one is suspended while it holds a real mutex, the next that
+// wants it sleeps for ever, and uses no processor time.
+void end_if_idle(int /*signal*/) {
+  static std::optional<Duration> before;
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  const Duration now = used.tv_sec * 1s + used.tv_nsec * 1ns;
+  if (before && now - *before < 10ms) abort();
+  before = now;
+  alarm(kMostIdleSeconds);
+}
+
 void work(const Settings& settings, size_t job, Board& board, Time deadline) {
   Marks seeds_by_mark;
+  signal(SIGALRM, end_if_idle);
+  end_if_idle(0);
   while (std::chrono::steady_clock::now() < deadline) {
     const uint64_t offset = board.taken++;
     if (offset >= settings.seeds) break;

@@ -78,7 +78,9 @@ void Endpoint::post(const boost::json::value& document) {
   } catch (const Error& error) {
     if (error.code() == Code::kTooLarge) throw;
     const bool is_rejected = answer.status == 400 || answer.status == 422;
-    throw Error(is_rejected ? Code::kInvalid : Code::kUnavailable, "{}{}", error.what(),
+    std::string cause = error.what();  // The receiver's words must not make lines in the log.
+    std::ranges::replace_if(cause, absl::ascii_iscntrl, ' ');
+    throw Error(is_rejected ? Code::kInvalid : Code::kUnavailable, "{}{}", cause,
                 wait > 0s ? ", and it asks for a pause" : "");
   }
 }
