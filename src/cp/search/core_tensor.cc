@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "cp/search/gather.h"
 #include "cp/solve/row_ops.h"
+#include "tensor/runs/merge.h"
 #include "tensor/runs/run_builder.h"
 
 namespace tidecp::cp {
@@ -15,6 +17,25 @@ constexpr int kRakingSteps = 3;
 constexpr int kCalibrationSteps = 12;
 constexpr float kMostAdjustment = 4;  // Of a label's weight.
 constexpr float kLeastLight = 1.5;    // The weight from which a label counts as light.
+
+// Each cell once, in a few runs that share no source. Much work on cells gives a thread to each run.
+tensor::Cells merged_in_parts(const tensor::Cells& cells) {
+  constexpr size_t kParts = 4;
+  constexpr size_t kSamples = 256;
+  if (cells.pieces() < 100'000) return cells.merged();
+  std::vector<tensor::Piece> sample = sample_evenly(cells.runs(), cells.pieces() / kSamples);
+  std::ranges::sort(sample, tensor::precedes, &tensor::Piece::cell);
+  const auto start_of = [&](size_t part) {
+    if (part == kParts) return tensor::kAfterAllCells;
+    return tensor::Tuple{part == 0 ? 0 : sample[part * sample.size() / kParts].cell[0]};
+  };
+  tensor::Runs runs(kParts);
+  parallel_for(kParts, [&](size_t part, int /*slot*/) {
+    runs[part] = merge(cells.runs(), {cells.modes(), cells.values()}, cells.pieces() / kParts,
+                       start_of(part), start_of(part + 1));
+  });
+  return {cells.values(), cells.labels(), std::move(runs)};
+}
 
 }  // namespace
 
@@ -51,7 +72,7 @@ CoreTensor::CoreTensor(Team& team, int modes, const tensor::Cells& cells, CoreSi
   }
   cells_ = {cells_.values(), std::move(labels), cells_.runs()};
   if (grain() > 0 && slices == nullptr) rake();
-  cells_ = cells_.merged();
+  cells_ = merged_in_parts(cells_);
 }
 
 // The exact energy of each heavy label's slice is known. Each cell with a light label answers to
@@ -73,46 +94,42 @@ void CoreTensor::rake() {
   }
 
   std::vector<float> weights = drawn;
-  using Places = std::array<uint32_t, kMaxModes>;
-  const auto for_each_cell = [&, scale = 1 / std::sqrt(grain())](auto visit) {
-    tensor::Block block;
-    for (const tensor::RunPointer& run : cells_.runs()) {
-      for (size_t number = 0; number < run->blocks(); ++number) {
-        run->decode(number, block);
-        for (size_t i = 0; i < block.size; ++i) {
-          Places places;
-          float weight = 1;
-          float largest = 1;
-          for (int mode = 0; mode < time; ++mode) {
-            places[mode] = offsets[mode] + block.index[mode][i];
-            weight *= weights[places[mode]];
-            largest = std::max(largest, weights[places[mode]]);
-          }
-          const auto value = static_cast<float>(scale * block.value[i]);
-          const float energy = weight * value * value;
-          if (weight < 2 * largest || energy < 1) visit(std::span(places).first(time), energy);
+  // For each label, the sum over its cells of amount(places, energy).
+  const auto sums_of = [&, scale = 1 / std::sqrt(grain())](auto amount) {
+    std::vector<Eigen::ArrayXf> by_slot(thread_count(), Eigen::ArrayXf::Zero(std::ssize(drawn)));
+    cells_.visit([&](const tensor::Block& block, int slot) {
+      for (size_t i = 0; i < block.size; ++i) {
+        std::array<uint32_t, kMaxModes> all;
+        const std::span places = std::span(all).first(time);
+        float weight = 1;
+        float largest = 1;
+        for (int mode = 0; mode < time; ++mode) {
+          places[mode] = offsets[mode] + block.index[mode][i];
+          weight *= weights[places[mode]];
+          largest = std::max(largest, weights[places[mode]]);
         }
+        const auto value = static_cast<float>(scale * block.value[i]);
+        const float energy = weight * value * value;
+        if (weight >= 2 * largest && !(energy < 1)) continue;
+        const float added = amount(places, energy);
+        for (const uint32_t place : places) by_slot[slot][place] += added;
       }
-    }
+    });
+    for (const Eigen::ArrayXf& more : std::span(by_slot).subspan(1)) by_slot[0] += more;
+    return by_slot[0];
   };
 
   for (int step = 0; step < kRakingSteps; ++step) {
-    std::vector<float> slices(drawn.size());
-    for_each_cell([&](auto places, float energy) {
-      for (const uint32_t place : places) slices[place] += energy;
-    });
+    const Eigen::ArrayXf slices = sums_of([](auto /*places*/, float energy) { return energy; });
     std::vector<float> lacking(drawn.size());  // Each slice's, as a share of what it has.
     for (size_t i = 0; i < drawn.size(); ++i) {
       if (std::isfinite(wanted[i]) && slices[i] > 0)
         lacking[i] = std::clamp(wanted[i] / slices[i], 0.5F, 2.0F) - 1;
     }
-    std::vector<float> added(drawn.size());
-    for_each_cell([&](auto places, float energy) {
+    const Eigen::ArrayXf added = sums_of([&](auto places, float energy) {
       const auto is_light = [&](uint32_t place) { return drawn[place] >= kLeastLight; };
       const uint32_t judge = std::ranges::min(places, {}, [&](uint32_t it) { return wanted[it]; });
-      const float each =
-          energy * lacking[judge] / std::max<int>(std::ranges::count_if(places, is_light), 1);
-      for (const uint32_t place : places) added[place] += each;
+      return energy * lacking[judge] / std::max<int>(std::ranges::count_if(places, is_light), 1);
     });
     for (size_t i = 0; i < drawn.size(); ++i) {
       if (drawn[i] < kLeastLight || !(slices[i] > 0)) continue;
@@ -142,9 +159,10 @@ tensor::Cells CoreTensor::cells() const {
     piece.before = 0;
     return weight < 2 * largest || piece.after * piece.after < most;
   };
-  tensor::Runs runs;
-  for (const tensor::RunPointer& run : cells_.runs())
-    runs.push_back(tensor::rewrite(*run, {modes, tensor::Values::kCount}, weigh));
+  tensor::Runs runs = cells_.runs();
+  parallel_for(runs.size(), [&](size_t i, int /*slot*/) {
+    runs[i] = tensor::rewrite(*runs[i], {modes, tensor::Values::kCount}, weigh);
+  });
   return tensor::Cells(tensor::Values::kCount, cells_.labels(), std::move(runs)).naming_all();
 }
 

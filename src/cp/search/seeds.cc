@@ -119,28 +119,23 @@ class FiberSums {
     for (int mode = 0; mode < modes_; ++mode) salts_[mode] = mix(seed + mode) | 1;
   }
 
-  Places places(const tensor::Block& block, size_t i) const {
-    std::array<uint64_t, kMaxModes> terms{};
-    uint64_t all = 0;
-    for (int mode = 0; mode < modes_; ++mode)
-      all += terms[mode] = (block.index[mode][i] + uint64_t{1}) * salts_[mode];
-    Places found{};
-    for (int mode = 0; mode < modes_; ++mode) {
-      const uint64_t others = all - terms[mode];
-      found[mode] = ((others ^ others >> 32) * salts_[mode] >> 40) & (sums_.size() - 1);
-    }
-    return found;
-  }
-
-  // For a loop that has come to cell i. Each sum misses the cache, and an addition waits for it.
-  void read_ahead(const tensor::Block& block, size_t i) const {
-    constexpr size_t kAhead = 8;
-    for (size_t k = i == 0 ? 0 : i + kAhead; k < std::min(i + kAhead + 1, block.size); ++k) {
-      for (const uint32_t place : places(block, k)) __builtin_prefetch(&sums_[place]);
+  // Those of all cells of a block. Each sum misses the cache, so they are all fetched at once.
+  using OfBlock = std::array<Places, tensor::kBlockCells>;
+  void fetch(const tensor::Block& block, OfBlock& found) const {
+    for (size_t i = 0; i < block.size; ++i) {
+      std::array<uint64_t, kMaxModes> terms;
+      uint64_t all = 0;
+      for (int mode = 0; mode < modes_; ++mode)
+        all += terms[mode] = (block.index[mode][i] + uint64_t{1}) * salts_[mode];
+      for (int mode = 0; mode < modes_; ++mode) {
+        const uint64_t others = all - terms[mode];
+        found[i][mode] = ((others ^ others >> 32) * salts_[mode] >> 40) & (sums_.size() - 1);
+        __builtin_prefetch(&sums_[found[i][mode]]);
+      }
     }
   }
 
-  void add(Places places, uint32_t count) {
+  void add(const Places& places, uint32_t count) {
     for (int mode = 0; mode < modes_; ++mode)
       std::atomic_ref(sums_[places[mode]]).fetch_add(count, std::memory_order_relaxed);
   }
@@ -166,18 +161,22 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   FiberSums sums(all, seed);
   const double per_energy = kUsualCount / mean;
   tensor::predict(all, explained.owned(), [&](const auto& block, auto predicted, int) {
+    FiberSums::OfBlock places;
+    sums.fetch(block, places);
     for (size_t i = 0; i < block.size; ++i) {
-      sums.read_ahead(block, i);
       const uint32_t count =
           std::min(kMostCount, per_energy * unknown_of(block.value[i], predicted[i]) + 0.5);
-      if (count > 0) sums.add(sums.places(block, i), count);
+      if (count > 0) sums.add(places[i], count);
     }
   });
   using Scores = std::array<double, 2>;
+  // A thread scores a block's cells in their order.
   const auto score = [&](const tensor::Block& block, size_t i) {
+    thread_local FiberSums::OfBlock of_block;
+    if (i == 0) sums.fetch(block, of_block);
     const double own = std::max(per_energy * block.value[i] * block.value[i], kUsualCount);
     const double inverse = 1 / own;
-    const FiberSums::Places places = sums.places(block, i);
+    const FiberSums::Places& places = of_block[i];
     double sum = 0;
     double product = own;
     for (int mode = 0; mode < modes; ++mode) {
@@ -189,7 +188,7 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   };
 
   tensor::Buffer<Scores> scores(usual.size());
-  tensor::Block one{};
+  tensor::Block one{.size = 1};
   std::ranges::transform(usual, scores.begin(), [&](const Missed& cell) {
     for (int mode = 0; mode < modes; ++mode) one.index[mode][0] = cell.index[mode];
     one.value[0] = std::sqrt(cell.square);
@@ -203,7 +202,6 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
     bars[kind] = (*last)[kind];
   }
   const tensor::Cells kept = all.filter([&](const tensor::Block& block, size_t i) {
-    sums.read_ahead(block, i);
     const Scores its = score(block, i);
     return its[0] >= bars[0] || its[1] >= bars[1];
   });
