@@ -148,6 +148,8 @@ void set_thread_count(int count) { threads = std::max(count, 1); }
 
 int thread_count() { return threads; }
 
+int threads_at_hand() { return in_loop ? 1 : thread_count(); }
+
 void enter_background() {
   if (std::exchange(in_background, true)) return;
   count_as_background();

@@ -10,6 +10,9 @@ namespace tidecp {
 void set_thread_count(int threads);
 int thread_count();
 
+// How many of them a loop would get here. Work that is divided for more only costs more.
+int threads_at_hand();
+
 // Makes the calling thread, and the loops that it starts, yield the processor to the rest of the
 // process. It cannot be undone, so give such work a thread of its own.
 void enter_background();

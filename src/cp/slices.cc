@@ -22,7 +22,7 @@ void add_squares(std::span<const tensor::Stretch> stretches, tensor::BlockSource
   const size_t pieces = count_pieces(stretches);
   size_t labels = 0;
   for (const auto& of_mode : sums) labels += of_mode.size();
-  std::vector<Sums> lanes(std::clamp<size_t>(pieces / (labels + 1), 1, thread_count()) - 1);
+  std::vector<Sums> lanes(std::clamp<size_t>(pieces / (labels + 1), 1, threads_at_hand()) - 1);
   tensor::parallel_if_large(pieces, lanes.size() + 1, [&](size_t lane, int /*slot*/) {
     Sums& own = lane < lanes.size() ? lanes[lane] : sums;
     for (size_t mode = own.size(); mode < time; ++mode) own.emplace_back(sums[mode].size(), 0);

@@ -125,7 +125,7 @@ class Folder {
     const size_t starts = std::max(kStarts * (width - 1), 1UL);
     std::vector<Fitted> fits(starts);
     for (size_t start = 0; start < starts && closest.misfit > enough; ++start, ++starts_) {
-      if (const size_t at_once = thread_count(); start % at_once == 0) {
+      if (const size_t at_once = threads_at_hand(); start % at_once == 0) {
         parallel_for(std::min(at_once, starts - start), [&](size_t i, int /*slot*/) {
           fits[start + i] = fitted(grams, width, mix(start + i));
         });

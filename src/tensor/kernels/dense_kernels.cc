@@ -340,7 +340,7 @@ namespace {
 class Parts {
  public:
   explicit Parts(size_t rows)
-      : rows_(rows), size_(std::clamp<size_t>(rows / kLeastRows, 1, 4 * thread_count())) {}
+      : rows_(rows), size_(std::clamp<size_t>(rows / kLeastRows, 1, 4 * threads_at_hand())) {}
 
   size_t size() const { return size_; }
   size_t first(size_t part) const { return rows_ * part / size_; }

@@ -73,7 +73,7 @@ std::vector<size_t> group_bounds(std::span<const Stretch> stretches, size_t thre
 }
 
 size_t threads_for(size_t pieces) {
-  return std::clamp<size_t>(pieces / kLeastThreadPieces, 1, thread_count());
+  return std::clamp<size_t>(pieces / kLeastThreadPieces, 1, threads_at_hand());
 }
 
 void add_all(std::span<const Stretch> stretches, BlockSource read, const Operands& factors,
