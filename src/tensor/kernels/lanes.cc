@@ -21,6 +21,11 @@ constexpr size_t kLagWaves = 2;
 constexpr size_t kPiecesPerCopiedRow = 32;
 constexpr size_t kCopiedFloats = size_t{1} << 21;  // For each thread.
 
+// Posting costs more than small copies do, and pays only if each thread has half a wave.
+constexpr size_t kPiecesPerSmallCopiedRow = 8;
+constexpr size_t kSmallCopiesFloats = size_t{1} << 22;  // In all.
+constexpr size_t kEnoughCopies = 8;  // So many do the work of any number of threads that post.
+
 // Where copies are small, more lanes than threads let a fast thread make up for a slow one.
 constexpr size_t kMostLanesPerThread = 4;
 
@@ -119,12 +124,30 @@ void add_or_post(std::span<const Stretch> stretches, BlockSource read, size_t la
 
 }  // namespace
 
+void add_all(std::span<const Stretch> stretches, BlockSource read, const Operands& factors,
+             int mode, Matrix& out) {
+  Adder adder(factors, mode, out.data());
+  read(stretches, [&](const Block& block) { adder.add(block); });
+  adder.finish();
+}
+
 void add_in_lanes(std::span<const Stretch> stretches, BlockSource read, size_t threads,
                   const Operands& factors, int mode, Matrix& out) {
-  const size_t rows_each = std::min(kCopiedFloats / out.stride(),
-                                    count_pieces(stretches) / kPiecesPerCopiedRow / threads);
-  const size_t lanes =
-      threads * std::clamp<size_t>(rows_each / out.rows() / 4, 1, kMostLanesPerThread);
+  const size_t pieces = count_pieces(stretches);
+  const auto rows_for = [&](size_t each_of) {
+    return std::min(kCopiedFloats / out.stride(), pieces / kPiecesPerCopiedRow / each_of);
+  };
+  size_t rows_each = rows_for(threads);
+  size_t lanes = threads * std::clamp<size_t>(rows_each / out.rows() / 4, 1, kMostLanesPerThread);
+  if (out.rows() > rows_each) {
+    const size_t posting = std::clamp<size_t>(2 * pieces / kWavePiecesPerLane, 1, threads);
+    const size_t copying =
+        std::min(pieces / kPiecesPerSmallCopiedRow, kSmallCopiesFloats / out.stride()) / out.rows();
+    const bool copies_all = copying >= std::min(posting, kEnoughCopies);
+    lanes = copies_all ? std::min(copying, threads) : posting;
+    rows_each = copies_all ? out.rows() : rows_for(lanes);
+  }
+  if (lanes == 1) return add_all(stretches, read, factors, mode, out);
   Matrix copies(lanes * std::min(out.rows(), rows_each), out.cols());
   if (out.rows() <= rows_each) {
     add_to_whole_copies(stretches, read, lanes, factors, mode, copies);

@@ -8,7 +8,6 @@
 
 #include "tensor/kernels/adder.h"
 #include "tensor/kernels/lanes.h"
-#include "tensor/runs/merge.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -20,22 +19,31 @@ constexpr size_t kRangesPerThread = 8;
 // one slice is too heavy, or runs are so short that many blocks would be read twice.
 std::vector<Index> range_bounds(const Cells& cells, const Subset* subset, size_t threads) {
   constexpr size_t kSamplesPerRange = 16;
-  const size_t ranges = kRangesPerThread * threads;
   const size_t labels = cells.labels(0).size();
   // A slab of the labels needs all of the samples for itself.
   const auto [first, end] = subset != nullptr ? subset->span() : std::pair(size_t{0}, labels);
-  const size_t pieces = cells.pieces() / std::max<size_t>(labels / (end - first + 1), 1);
-  if (cells.runs().size() * ranges * kBlockCells > pieces / 4) return {};
-  std::vector<Piece> sample = sample_evenly(cells.runs(), pieces / ranges / kSamplesPerRange);
-  std::erase_if(sample, [&](const Piece& p) { return p.cell[0] < first || p.cell[0] >= end; });
-  std::ranges::sort(sample, precedes, &Piece::cell);
+  const size_t blocks =
+      cells.pieces() / kBlockCells / std::max<size_t>(labels / (end - first + 1), 1);
+  const size_t ranges = std::min(kRangesPerThread * threads, blocks / 4 / cells.runs().size());
+  if (ranges < threads) return {};
+  // The first source of a block is in its header.
+  std::vector<Index> sample;
+  const size_t step = std::max<size_t>(blocks / ranges / kSamplesPerRange, 1);
+  for (size_t block = step / 2; const RunPointer& run : cells.runs()) {
+    for (; block < run->blocks(); block += step) {
+      if (const Index source = run->span_of(block).first; first <= source && source < end)
+        sample.push_back(source);
+    }
+    block -= run->blocks();
+  }
+  std::ranges::sort(sample);
   std::vector<Index> bounds{0};
   for (size_t i = 0, held = 0; i < sample.size(); ++i) {
-    if (held >= kSamplesPerRange && sample[i].cell[0] != sample[i - 1].cell[0]) {
-      bounds.push_back(sample[i].cell[0]);
+    if (i > 0 && held >= sample.size() / ranges && sample[i] != sample[i - 1]) {
+      bounds.push_back(sample[i]);
       held = 0;
     }
-    if (++held > sample.size() / threads) return {};
+    if (++held > sample.size() / ranges + sample.size() / threads) return {};
   }
   bounds.push_back(labels);
   return bounds;
@@ -74,13 +82,6 @@ std::vector<size_t> group_bounds(std::span<const Stretch> stretches, size_t thre
 
 size_t threads_for(size_t pieces) {
   return std::clamp<size_t>(pieces / kLeastThreadPieces, 1, threads_at_hand());
-}
-
-void add_all(std::span<const Stretch> stretches, BlockSource read, const Operands& factors,
-             int mode, Matrix& out) {
-  Adder adder(factors, mode, out.data());
-  read(stretches, [&](const Block& block) { adder.add(block); });
-  adder.finish();
 }
 
 }  // namespace
