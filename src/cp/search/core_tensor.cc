@@ -18,7 +18,8 @@ constexpr int kCalibrationSteps = 12;
 constexpr float kMostAdjustment = 4;  // Of a label's weight.
 constexpr float kLeastLight = 1.5;    // The weight from which a label counts as light.
 
-// Each cell once, in a few runs that share no source. Much work on cells gives a thread to each run.
+// Each cell once, in a few runs that share no source. Much work on cells gives a thread to each
+// run.
 tensor::Cells merged_in_parts(const tensor::Cells& cells) {
   constexpr size_t kParts = 4;
   constexpr size_t kSamples = 256;

@@ -229,7 +229,8 @@ void Sweep::of_runs(const Cells& cells, Factors factors, int mode, Matrix& out) 
   }
 
   const size_t times = cells.labels(time).size();
-  const size_t most = std::min(kMostPairs, cells.pieces() / threads_at_hand() / kLeastPiecesPerPair);
+  const size_t most =
+      std::min(kMostPairs, cells.pieces() / threads_at_hand() / kLeastPiecesPerPair);
   const size_t rank = factors[0].cols();
   if (mode != time || times == 0 || most < times || rank == 0) {
     return tensor::mttkrp(cells, factors, mode, out);
