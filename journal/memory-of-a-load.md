@@ -43,6 +43,11 @@ The profile's stacks do not go up as far as the catch-up. I infer it from the si
 
 The sum first came before every catch-up, also of small models. That one message moved a simulated feed's worst lag from under 58 s to 59.2, which is past the limit of `Feed.CatchesUpAfterAnOutage`. Small models never sift, so they no longer send it. The test is that near its limit, though.
 
+## The result
+
+The same command on 32 quiet cores, once, with all four changes: **36.7 bytes a nonzero with the preload,** and 32.8 in the timed load. The profiled run before them had reached 4.2 GB, or about 42. The changes were not run apart there.
+The largest heap had 3,043 MB, of which 479 are the patterns, which are new since the first profile.
+
 ## What is left
 
 - The changes that a flush has missed are still sifted at once, as are those of a refresh if rows are owed.

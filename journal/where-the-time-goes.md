@@ -105,6 +105,6 @@ Three nodes' profiles gave 8,200 to 10,800 ns an entry in the feed. This is the 
 | Peak memory in the timed load, bytes a nonzero | 41, 39, 27 | 39, 43, 43 |
 | The same with the preload | 45, 41, 29 | **53, 58, 61** |
 
-So the median is 1.6 times 0.7.0's, against a target of 4. Seven tenths of the time is still background work. The preload's memory has grown by far more than the tenth that is allowed, for a cause that we have not traced.
+So the median is 1.6 times 0.7.0's, against a target of 4. Seven tenths of the time is still background work. The preload's memory has grown by far more than the tenth that is allowed, for a cause that was [traced and removed later](memory-of-a-load.md).
 
 A cold start (`--seed 570113 --preload 10M --rate 1M --seconds 25`) had a p99 of 10.7, 4.0 and 11.2 s, with no refusal. [0.7.0 had](pace.md) 18 to 21 s on that seed.

@@ -18,3 +18,4 @@ That node now takes 100,000 logs. With a disk of 300 MB it gave 429 at 30,400, w
 
 **Tests.** `tests/ingest/test_cursor_memory.py`, whose short case was refused at log 10,666 without the fix. `test_cursors_do_not_fill_a_node` takes two minutes, and so needs `--issues-at-scale`. It failed once, for a cause that was not recorded, before writing a map trimmed as it went, and passed twice since.
 `test_new_cursors_cost_the_same_however_many_are_kept` is expected to fail.
+It still did for 0.8.0.

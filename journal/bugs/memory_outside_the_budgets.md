@@ -42,3 +42,5 @@ The node of 100 MB, one run each on a busy machine:
 - Triage has no price, and may take 64 MiB.
 
 **Test,** expected to fail: `test_flows_with_no_pattern_keep_within_the_memory_limit` in `tests/known_issues/test_unbudgeted_memory.py`, with `--issues-at-scale`.
+
+**Run again for 0.8.0,** once: the node of 100 MB peaked at 103.

@@ -6,3 +6,5 @@ Open. Found by a model measuring 0.6.0. A node of 300 MB can pass its limit by 6
 - **Refusing early** remains. That node is full at 1.8M cells with about 200 MB resident, since a refresh takes the rest.
 - **Tried:** letting a lone node hold the excess of a half, as a survivor does. It took 4.9M cells and peaked at 533 MB, but was then full with 230 to 270 MB resident, which the test would not pass either. It would also lose a third of its room whenever its disk ran short. So that was not kept. A fix needs a search of a young tensor that takes less.
 - **Test.** The two with `small_node` in their names, in `tests/test_known_issues.py`, with `--issues-at-scale`.
+
+**Run again for 0.8.0,** once: the lone node was full at 1.76M cells with 222 MB resident, after a peak of 399.
