@@ -83,14 +83,20 @@ size_t Rows::count(int mode) const {
   return stack.size() == 1 ? stack[0]->size() : rows_before(stack, shares_of(stack)).back();
 }
 
-// Hashes are random, so the first share is a fair sample of how much the other layers add to the
+// Hashes are random, so the first blocks are a fair sample of how much the other layers add to the
 // largest.
 size_t Rows::rough_count(int mode) const {
+  constexpr size_t kSampledBlocks = 4;
   const Stack& stack = stacks_.at(mode);
-  const std::vector<HashRange> shares = shares_of(stack);
-  if (shares.size() <= 2) return count(mode);
-  const auto largest = std::ranges::max_element(stack, {}, &Layer::size);
-  return (*largest)->size() * count_in(stack, shares[0]) / count_in({largest, 1}, shares[0]);
+  if (stack.size() <= 1) return records(mode);
+  const Layer& largest = **std::ranges::max_element(stack, {}, &Layer::size);
+  size_t sampled = 0;
+  for (const Block& block : largest.blocks()) {
+    if (sampled >= kSampledBlocks * Block::kMaxRows)
+      return largest.size() * count_in(stack, {.last = block.first_hash}) / (sampled + 1);
+    sampled += block.rows;
+  }
+  return count(mode);
 }
 
 size_t Rows::bytes() const {
