@@ -186,4 +186,6 @@ The manual therefore says what holds: for 99% of the hosts, a row is within 10% 
 | 5M cells, seed 7131, 60 checks | 98.7%, 98.2% | All |
 | 45M cells, new seed 8802, 12 checks | 99.7%, 99.6% | All, to four digits |
 
+On other streams at 5M cells, the worst of 20 checks had 99.7% of the sources within either bound on `classic` 78 and on `drift` 9103, and all on `standard` 9104. So had all destinations.
+
 **Wrong guess:** That a young service's rows needed its old cells. They needed only the new ones.

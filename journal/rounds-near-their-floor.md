@@ -1,0 +1,83 @@
+# What rounds and flushes still cost, and what caps a large node
+
+This follows [cheaper rounds](cheaper-rounds.md). Times are processor time on a machine with a load of 50 to 180 on 32 cores, where a cache miss is dear and one build's figures move by a tenth or more.
+
+## The problem
+
+At 100M cells of the standard stream, this much of a node's time went to the model's upkeep, in ns an entry. The floor had been put at 100.
+
+    python3 bench/stages.py record FOLDER build/tidecp --window 100M --timed-hours 3 --rate 600k --nodes 1 --threads 5 --seed 4401
+
+| | One node | Nine, over two hours at 400k entries/s |
+|---|---|---|
+| Flushes | 223 | 329 |
+| Quick rounds | 91 | 304 |
+| The same two, for the changes that a refresh missed | 49 | 104 |
+| Solving the hosts, nearly all of it just after a refresh | 87 | 175 |
+| Encoding rows for the log and for other nodes | 25 | 69 |
+| Counting rows for the memory's forecast | 4 | 37 |
+
+## What there is to do
+
+Counted in a flush of 3.5M changes, and in a quick round of 383,000:
+
+| | Named | Stepped | Stored | Read by analysts |
+|---|---|---|---|---|
+| A flush: sources | 220,000 | 114,000 | 114,000 | 104,000 |
+| Destinations | 500,000 to 640,000 | 70,000 to 110,000 | 50,000 to 85,000 | 5,000 |
+| Ports | 33,000 | 48 | 47 | 45 |
+| A quick round: sources | 8,000 to 27,000 | 7,000 to 18,000 | The same | |
+| Destinations | 3,400 to 9,400 | 1,300 to 3,200 | 300 to 600 | |
+
+A row has 10 nonzeros of 32. A quick round keeps 4 to 12% of its cells, more as the hour fills.
+**Every second flush also read the open bin again, which was 70% more cells, and corrected 3 rows of 104,000 at most.**
+
+## What each change gained
+
+| Change | Before | After | Where it was measured |
+|---|---|---|---|
+| A calm bin is read again ever more rarely | 279 | 243 | Flushes in `fit_study` at 45M cells, side by side. It was read 2 times in three hours |
+| The same | 500 | 400 | At 5M cells |
+| A quick round's sums use the sweeps' kernel, and its own is gone | 16.6 | 12.5 | At 45M cells |
+WRITE
+
+**Calm.** Each reading waits until the calm has lasted three times as long as at the last one. A reading that corrects rows ends the calm, and so does a step that changes a component's product with the changes by a tenth.
+That product is in the books already, and it is just what the other modes' sums have missed. On the standard stream the destinations' step changed it by 0.1% at most, and the sources' by 6%. Under a scan of `classic` it was 50 to 70%.
+
+The share of rows within 10%, at the worst of 20 checks at 5M cells, or of 6 at 45M. Pairs are sources and destinations.
+
+| Stream | Before | After |
+|---|---|---|
+| `classic` 78 | 99.66%, 99.94% | 99.66%, 99.94% |
+| `drift` 9103 | 99.51%, 97.26% | 99.57%, 98.36% |
+| `standard` 9104 | 99.99%, 99.81% | 99.99%, 99.81% |
+| `standard` 7311, at 45M | 99.99%, 99.75% | 99.99%, 99.66% |
+
+## What a large node waits for
+
+Timing on busy cores says nothing of 32 quiet ones. So a patch had each parallel loop note its items' processor time, with 32 threads configured. A loop's *span* is its longest item, or a 32nd of them all.
+These are ns an entry, at 100M cells in batches of a million. At 10M entries/s a round has 100.
+
+| | Outside of loops | Spans of the loops | The longest of those |
+|---|---|---|---|
+| A round's model step, and joining flushes | 6.5 | 14 | Stepping rows 3.4, the sums 3.3, numbering labels 2.9 |
+| A flush, which runs beside the rounds | 14 | 16 or more | Clearing matrices 3.6 |
+
+In a node's profile, all that the rounds' thread does outside of loops was 22 ns an entry. So the model's step needs no splitting by tile, and overlapping it with the next delivery could save a fifth of a round's time at most.
+LARGE
+## Tried, or weighed and not built
+
+| Idea | What came of it |
+|---|---|
+| Leave out of a row's products those sums that could move it by under a fifth of a negligible entry | Built. At rank 128, rounds took 3.33 us against 3.26, and flushes 7.12 against 7.06. The step is some 45 passes over the row, and the products are a fifth of it |
+| A flush decodes its cells once, into lists for its three passes | Decoding and renumbering are 7 of a pass's 21 ns, and writing and reading the lists would take 4. Adding is 11 to 12 ns a cell in every mode, all of it misses |
+| One pass for all modes, from the rows before the flush | A scan's victims are new in each flush, so its scanner's sums would lack them. Exact rounds exist for that |
+| Ports and destinations in one pass | It saves about 10 ns, and a port scan would then need a pass of its own |
+| Pass over the silent destinations' rows by their verdicts | 15 ns at 100M cells and 4 at 300M, and only on one member |
+| Flush half as often | Twice the share that waits is then over 8%, so every row is restless. Raising that limit spends the margin of the rows' promise |
+
+**Wrong guess:** That the matrices of rank 128, which miss the first cache, made its step slow.
+
+## What stands in the way
+
+STANDS
