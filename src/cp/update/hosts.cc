@@ -26,6 +26,11 @@ constexpr int kHostModes = 2;
 // A comparison holds five dense copies of its rows, so it takes only so many at a time.
 constexpr size_t kPieceBytes = size_t{4} << 20;
 
+// Whether any flush may read all cells.
+bool is_cheap(Context context, const Model& model) {
+  return model.summary.nonzeros <= context.settings.update->cheap_cells;
+}
+
 // Counts of rows over the team.
 struct Lag {
   double read = 0;     // Those that analysts read,
@@ -221,23 +226,8 @@ Settled::Pointer rejudged(Context context, const Layout& layout, const Model& mo
   return Settled::within(model.settled, layout, share_verdicts(layout, std::move(by_size)));
 }
 
-}  // namespace
-
-Model rejudge(Context context, Model model, const tensor::Cells& all) {
-  model.settled = rejudged(context, Layout(context, all), model);
-  return model;
-}
-
-bool is_cheap(Context context, const Model& model) {
-  return model.summary.nonzeros <= context.settings.update->cheap_cells;
-}
-
-bool may_check_hosts(Context context, const Model& model) {
-  const UpdatePolicy& policy = *context.settings.update;
-  const double share = is_cheap(context, model) ? policy.solve_after_if_cheap : policy.solve_after;
-  return !is_doubtful(model.summary) && model.upkeep.unsolved >= share * model.summary.energy;
-}
-
+// Solves the rows of the first two modes in turn, until few of them move, and then rejudges. If the
+// rows are owed, it begins with the other modes but time.
 Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   const UpdatePolicy& policy = *context.settings.update;
   const Layout layout(context, all);
@@ -273,6 +263,19 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   model.upkeep.is_suspect &= is_cheap(context, model);
   model.settled = rejudged(context, layout, model);
   return model;
+}
+
+}  // namespace
+
+Model rejudge(Context context, Model model, const tensor::Cells& all) {
+  model.settled = rejudged(context, Layout(context, all), model);
+  return model;
+}
+
+bool may_check_hosts(Context context, const Model& model) {
+  const UpdatePolicy& policy = *context.settings.update;
+  const double share = is_cheap(context, model) ? policy.solve_after_if_cheap : policy.solve_after;
+  return !is_doubtful(model.summary) && model.upkeep.unsolved >= share * model.summary.energy;
 }
 
 Model check_hosts(Context context, Model model, const tensor::Cells& all) {

@@ -17,16 +17,9 @@ namespace tidecp::cp {
 // labels that it names, and rounds would go on taking any other row that has grown for zeros.
 Model rejudge(Context context, Model model, const tensor::Cells& all);
 
-// Solves the rows of the first two modes from all cells, in turn, until few of them move, and then
-// rejudges. If the rows are owed, it begins with the other modes but time.
-Model solve_hosts(Context context, Model model, const tensor::Cells& all);
-
-// Does that if the rows are owed, or a sample calls for it, or what rounds and flushes have noted
-// in `model.upkeep`.
+// Solves the hosts' rows from all cells if they are owed, or a sample calls for it, or what rounds
+// and flushes have noted in `model.upkeep`.
 Model check_hosts(Context context, Model model, const tensor::Cells& all);
-
-// Local. Whether any flush may read all cells.
-bool is_cheap(Context context, const Model& model);
 
 // Local. Whether the changes since all cells were last read have paid for reading them again.
 bool may_check_hosts(Context context, const Model& model);

@@ -253,17 +253,18 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
   const Cells none(context.settings.modes, all.values());
   const BinsToRead reading{{filling_bin(context, swept, frozen)}, &all};
   swept.patience = frozen.patience;
-  // A new component has come by two solves of the hosts, which leave nothing to keep up.
-  const bool has_new = swept.summary.next_id != frozen.summary.next_id;
-  swept.upkeep = may_lag(context, swept) && !has_new ? frozen.upkeep : RowUpkeep();
-  if (owes_rows(swept)) swept.upkeep.unsolved = 0;
+  swept.upkeep = {};
   if (!may_lag(context, swept)) {
     swept.open = round(context, swept, none, reading).open;
     return swept;
   }
   swept.settled = frozen.settled;
-  swept = is_cheap(context, swept) ? solve_hosts(context, swept, all)
-                                   : check_hosts(context, rejudge(context, swept, all), all);
+  // A sweep ends by solving the hosts, so only what tells of the stream still holds.
+  swept.upkeep = {.surprises = frozen.upkeep.surprises,
+                  .read_sources = frozen.upkeep.read_sources,
+                  .calm = frozen.upkeep.calm,
+                  .calm_when_read = frozen.upkeep.calm_when_read};
+  swept = check_hosts(context, rejudge(context, swept, all), all);
   const Model summed = flush_round(context, swept, none, reading,
                                    {most_waiting(*context.settings.update, swept), 1, 0});
   swept.open = summed.open;

@@ -280,13 +280,8 @@ TEST_P(WaitingTest, AFullRefreshEndsBySolvingTheDestinations) {
   tensor::Entries weak(4);
   for (uint64_t src = 0; src < 5; ++src) weak.append({key(src), key(77'777), key(0), key(3)}, 3);
   Replay replay = grown(GetParam(), {}, weak);
-  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
-  study::run_team(GetParam(), [&](Team& team) {
-    auto& member = replay.members()[team.seat()];
-    if (team.is_root()) member.store.apply(weak);
-    member.model = ready_for_rounds({team, placement, {.rank = 2, .effort = 0.002}}, member.model,
-                                    member.model, member.store.cells());
-  });
+  replay.load(weak);
+  refresh_now(replay);
   const study::RowAccuracy rows = replay.row_accuracy(1);
   EXPECT_GT(rows.strong, kServers);
   EXPECT_EQ(rows.right, rows.strong);
