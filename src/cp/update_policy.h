@@ -53,6 +53,7 @@ struct UpdatePolicy {
   // One batch's cells that have this share of a source's energy cannot wait. Several batches come
   // between flushes, and together must move a row by under a tenth.
   double burst = 0.045;
+  double usual_bin_share = 0.125;  // That is for a bin with this share of a time column's squares.
   double least_loud = 0.02;  // A loud row's shares of its columns' squares add up to this.
   // A *surprise* is a strong row that a flush moves by the first share, though it was not restless.
   // Patience keeps them below the second share of the read rows, and if it cannot, nothing waits.

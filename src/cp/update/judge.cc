@@ -38,6 +38,28 @@ Verdicts judge_by_size(const UpdatePolicy& policy, const Summary& summary, const
   return verdicts;
 }
 
+void weigh_bursts(const UpdatePolicy& policy, const StepInput& input, std::span<const OpenBin> bins,
+                  Verdicts& verdicts) {
+  const PerMode& grams = input.cache.grams();
+  const ArrayXd shares = inverse_diagonal(grams[1]).array() *
+                         as_vector(input.model.summary.scales[1]).array().square();
+  ArrayXd in_bin = ArrayXd::Zero(shares.size());
+  for (const OpenBin& bin : bins)
+    in_bin = in_bin.max(bin.row.array().square() * inverse_diagonal(grams.back()).array());
+  for_each_row(verdicts.size(), [&](size_t place) {
+    if ((verdicts[place] & kStrong) == 0) return;
+    double all = 0;
+    double open = 0;
+    factors::for_each_entry(input.own.packed(place), shares.size(), [&](size_t r, factors::Word word) {
+      const double share = std::pow(std::bit_cast<float>(word), 2) * shares[r];
+      all += share;
+      open += share * in_bin[r];
+    });
+    const double times = open / (all * policy.usual_bin_share);
+    if (times >= 2) verdicts[place] |= std::min(std::ilogb(times), kNoBurst) << kBurstShift;
+  });
+}
+
 Weights::Weights(const Eigen::VectorXd& weights) : Matrix(1, weights.size()) {
   Eigen::VectorXf::Map(data(), weights.size()) = weights.cast<float>();
 }

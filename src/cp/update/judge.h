@@ -9,6 +9,12 @@ namespace tidecp::cp {
 Verdicts judge_by_size(const UpdatePolicy& policy, const Summary& summary, const OwnRows& own,
                        int mode);
 
+// A cell moves its source's row by the root of its share of that row's energy, times the share of
+// the time column that its bin has. So this adds to the verdicts on strong destinations how much
+// more their cells count for a burst, if their components lie mostly in an open bin. Local.
+void weigh_bursts(const UpdatePolicy& policy, const StepInput& input, std::span<const OpenBin> bins,
+                  Verdicts& verdicts);
+
 // A number for each column, as a padded row.
 struct Weights : tensor::Matrix {
   Weights() = default;

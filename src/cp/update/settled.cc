@@ -81,7 +81,8 @@ Settled::Pointer Settled::within(const Pointer& earlier, const Layout& layout,
     Verdicts kept(settled.modes_[mode].size(), kUnjudged);
     for (const Index i : layout.named()[mode].indexes()) {
       const Verdict before = settled.modes_[mode][i];
-      if (before != kUnjudged) kept[i] = (before & (kRestless | kAudible)) | by_size[mode][i];
+      const Verdict lasting = kRestless | kAudible | (mode == 1 ? kNoBurst << kBurstShift : 0);
+      if (before != kUnjudged) kept[i] = (before & lasting) | by_size[mode][i];
     }
     settled.modes_[mode] = std::move(kept);
   }

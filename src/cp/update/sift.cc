@@ -110,6 +110,7 @@ class Part {
     for (size_t i = 0; i < block.size; ++i) {
       const float cells = std::min<float>(kBlockCells, block.value[i] * block.value[i] * per_cell_);
       weights[i] = strong[i] == all_modes_ ? std::max(static_cast<int32_t>(cells), 1) : 0;
+      weights[i] <<= verdicts_[1][i] >> kBurstShift;
     }
     uint32_t count = 0;
     for (size_t i = 0; i < block.size; ++i) {

@@ -55,6 +55,7 @@ class Stepper {
     const Eigen::VectorXd matters = (shrinkage.abs() > tolerance()).cast<double>();
     Stepped stepped{{context_.settings.rank, bins_.size()}, unsummed_ * matters.asDiagonal()};
     if (options_.period) stepped.verdicts = judge_by_size(policy_, model_.summary, own_, mode_);
+    if (options_.period && mode_ == 1) weigh_bursts(policy_, input_, bins_, stepped.verdicts);
 
     std::vector<Part> parts = deal(stepped.verdicts);
     const RowRule rule = parts.empty() ? RowRule() : row_rule(1 + shrinkage * matters.array());

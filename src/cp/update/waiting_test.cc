@@ -143,6 +143,30 @@ TEST_P(WaitingTest, AHeavyCellOfAStrongSourceDoesNotWait) {
   EXPECT_EQ(rows.right, rows.strong);
 }
 
+// Half of the clients have yet to send. A second component tells them apart, in that bin alone.
+TEST_P(WaitingTest, NorDoLighterOnesToAComponentThatLiesInTheOpenBin) {
+  constexpr uint64_t kLongHours = 40;
+  const auto calls = [](uint64_t hour, uint64_t first, uint64_t end) {
+    tensor::Entries entries(4);
+    for (uint64_t cell = first * kServers; cell < end * kServers; ++cell)
+      entries.append({key(cell / kServers), key(cell % kServers), key(0), key(hour)}, 3);
+    return entries;
+  };
+  Replay replay({.settings = {.rank = 2, .effort = 0.002},
+                 .values = tensor::Values::kCount,
+                 .members = GetParam()});
+  tensor::Entries all = calls(kLongHours, 0, kClients / 2);
+  for (uint64_t hour = 0; hour < kLongHours; ++hour) all.append(calls(hour, 0, kClients));
+  replay.ingest(all);
+  tensor::Entries faint = calls(kLongHours, 0, kClients);
+  std::ranges::fill(faint.counts, 0x1p-20);
+  replay.round(faint);
+  flush_now(replay);
+  replay.round(calls(kLongHours, kClients / 2, kClients / 2 + 2));
+  const study::RowAccuracy rows = replay.row_accuracy(0);
+  EXPECT_EQ(rows.right, rows.strong);
+}
+
 void spoil_sources(Replay& replay) {
   for (Replay::Member& member : replay.members()) {
     // The column's norm stays, or nearly so.
