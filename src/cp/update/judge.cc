@@ -48,14 +48,14 @@ void weigh_bursts(const UpdatePolicy& policy, const StepInput& input, std::span<
     in_bin = in_bin.max(bin.row.array().square() * inverse_diagonal(grams.back()).array());
   for_each_row(verdicts.size(), [&](size_t place) {
     if ((verdicts[place] & kStrong) == 0) return;
-    double all = 0;
+    double most = 0;
     double open = 0;
     factors::for_each_entry(input.own.packed(place), shares.size(), [&](size_t r, factors::Word word) {
       const double share = std::pow(std::bit_cast<float>(word), 2) * shares[r];
-      all += share;
-      open += share * in_bin[r];
+      most = std::max(most, share);
+      open = std::max(open, share * in_bin[r]);
     });
-    const double times = open / (all * policy.usual_bin_share);
+    const double times = open / (most * policy.usual_bin_share);
     if (times >= 2) verdicts[place] |= std::min(std::ilogb(times), kNoBurst) << kBurstShift;
   });
 }
