@@ -54,7 +54,7 @@ struct UpdatePolicy {
   // between flushes, and together must move a row by under a tenth.
   double burst = 0.045;
   double usual_bin_share = 0.125;  // That is for a bin with this share of a time column's squares.
-  double least_loud = 0.02;  // A loud row's shares of its columns' squares add up to this.
+  double least_loud = 0.02;        // A loud row's shares of its columns' squares add up to this.
   // A *surprise* is a strong row that a flush moves by the first share, though it was not restless.
   // Patience keeps them below the second share of the read rows, and if it cannot, nothing waits.
   double surprising_move = 0.08;
@@ -85,7 +85,7 @@ struct UpdatePolicy {
   double longest_calm_wait = 0.5;
   double most_calm_gain = 0.1;
   double least_calm_product = 10;  // A component with less counts as having this.
-  double missed = 0.04;  // A row has moved if it has by this share of itself.
+  double missed = 0.04;            // A row has moved if it has by this share of itself.
   // From this share of a row on, its open cells speak for the rest.
   double least_open_share = 0.15;
 

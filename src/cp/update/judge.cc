@@ -50,11 +50,12 @@ void weigh_bursts(const UpdatePolicy& policy, const StepInput& input, std::span<
     if ((verdicts[place] & kStrong) == 0) return;
     double most = 0;
     double open = 0;
-    factors::for_each_entry(input.own.packed(place), shares.size(), [&](size_t r, factors::Word word) {
-      const double share = std::pow(std::bit_cast<float>(word), 2) * shares[r];
-      most = std::max(most, share);
-      open = std::max(open, share * in_bin[r]);
-    });
+    factors::for_each_entry(
+        input.own.packed(place), shares.size(), [&](size_t r, factors::Word word) {
+          const double share = std::pow(std::bit_cast<float>(word), 2) * shares[r];
+          most = std::max(most, share);
+          open = std::max(open, share * in_bin[r]);
+        });
     const double times = open / (most * policy.usual_bin_share);
     if (times >= 2) verdicts[place] |= std::min(std::ilogb(times), kNoBurst) << kBurstShift;
   });

@@ -19,7 +19,8 @@ inline constexpr Verdict kAudible = 8;  // It is not so faint that it counts as 
 inline constexpr Verdict kUnjudged = 16 | kRestless | kAudible;  // It may not even exist.
 // The upper bits are the logarithm of how many typical cells make a *burst*, which moves the row
 // much.
-// That is for a source. For a destination they are that of how many cells each of its own counts as.
+// That is for a source. For a destination they are that of how many cells each of its own counts
+// as.
 inline constexpr int kBurstShift = 5;
 inline constexpr int kNoBurst = 7;  // A block would show only a part of so large a one.
 

@@ -233,9 +233,10 @@ Sifted sift(int modes, const tensor::Cells& changes, const Settled* settled, Sif
     for (int mode = 0; mode < modes; ++mode) sifted.batch.unsettled[mode] += part.by_mode[mode];
   }
   sifted.cells.resize(firsts.back());
-  tensor::parallel_if_large(firsts.back() / kCellsForCopy, parts.size(), [&](size_t p, int /*slot*/) {
-    std::ranges::copy(parts[p].cells, sifted.cells.begin() + firsts[p]);
-  });
+  tensor::parallel_if_large(firsts.back() / kCellsForCopy, parts.size(),
+                            [&](size_t p, int /*slot*/) {
+                              std::ranges::copy(parts[p].cells, sifted.cells.begin() + firsts[p]);
+                            });
   return sifted;
 }
 
