@@ -163,6 +163,11 @@ A burst is now weighed by energy. That alone left one wrong strong row in seven 
 It costs what those cells' rows do. On the standard stream at 100M cells, bursts are now 1 to 2% of a batch, and a tenth to a half of what a quick round keeps. On `many-campaigns` rounds took 0.37 us an entry, and 0.38 before.
 The test is `AHeavyCellOfAStrongSourceDoesNotWait`.
 
+**A share of the energy was not enough either.** Checking every version of `classic` showed about 15 more wrong rows with each batch, up to 160 of 47,000, until the next flush.
+Their sources had sent an hour at once, and a component told apart those that had yet to, in the open bin alone. A cell moves a row by the root of its share times its bin's entry in the time column, which there is 1 and not 0.35. So 2% of the energy made 15%.
+A strong destination's verdict now says how much more its cells count, by the component that lies most in an open bin. A mean over its components only halved those series. With the largest, all five of them were gone but for 13 rows.
+On the standard stream at 45M cells, rounds took 0.21 us for 0.20. The test is `NorDoLighterOnesToAComponentThatLiesInTheOpenBin`.
+
 A burst is still judged within one batch. One host that trickles a tenth of its whole traffic between two flushes lags until the second. If many do, the flush counts them as surprises and nothing waits.
 
 ### Leaks: a limit
@@ -187,5 +192,8 @@ The manual therefore says what holds: for 99% of the hosts, a row is within 10% 
 | 45M cells, new seed 8802, 12 checks | 99.7%, 99.6% | All, to four digits |
 
 On other streams at 5M cells, the worst of 20 checks had 99.7% of the sources within either bound on `classic` 78 and on `drift` 9103, and all on `standard` 9104. So had all destinations.
+
+**What is left of strong rows** are short spikes on `classic`, where signed components that cancel each other swing in time within a flush, and the sample then has the hosts solved. They reached 0.5 to 1% of the sources in about one version of 40, and 2.2% once.
+That is at a pace of 0.3% of the tensor for each version, and three versions for a flush. The manual says so.
 
 **Wrong guess:** That a young service's rows needed its old cells. They needed only the new ones.

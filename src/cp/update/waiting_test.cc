@@ -44,6 +44,9 @@ void settle(Replay& replay) {
   flush_now(replay);
 }
 
+// The second component of grown() lies in its open bin, where two cells would be a burst.
+constexpr UpdatePolicy kPlainBursts{.usual_bin_share = 1};
+
 // The last hour is half full.
 Replay grown(size_t members, Settings settings = {},
              const tensor::Entries& more = tensor::Entries(4)) {
@@ -133,7 +136,7 @@ TEST_P(WaitingTest, SourcesThatGetManyLateFlowsHaveTheirRows) {
 // That one cell adds a sixth to the source's row.
 TEST_P(WaitingTest, AHeavyCellOfAStrongSourceDoesNotWait) {
   constexpr uint64_t kSource = 1;
-  Replay replay = grown(GetParam());
+  Replay replay = grown(GetParam(), {.update = &kPlainBursts});
   send_parts(replay, 2);
   tensor::Entries heavy = service(kHours, 5);
   heavy.append({key(kSource), key(2), key(0), key(3)}, 90);
@@ -350,7 +353,7 @@ TEST_P(WaitingTest, TheVictimsOfAScanHaveTheirRowsAfterEveryRoundWhileItFillsABi
 TEST_P(WaitingTest, SoHaveTheVictimsOfABotnet) { expect_rows_of_victims(GetParam(), 60); }
 
 TEST_P(WaitingTest, SettledRowsWaitWhileTimeAndTheSummaryKeepUp) {
-  Replay replay = grown(GetParam());
+  Replay replay = grown(GetParam(), {.update = &kPlainBursts});
   const Bytes rows = host_rows(replay);
   const Summary before = replay.summary();
   const double error = fit(before) - replay.exact_fit();
@@ -529,7 +532,7 @@ TEST_P(WaitingTest, AFullRefreshMakesAFlushObsolete) {
 }
 
 TEST_P(WaitingTest, AHostThatIsNewInANewTimeBinGetsItsRowWhileOthersWait) {
-  Replay replay = grown(GetParam());
+  Replay replay = grown(GetParam(), {.update = &kPlainBursts});
   send_parts(replay, 60);
   const Bytes rows = host_rows(replay);
   for (uint64_t part = 0; part < 10; ++part) replay.round(service(kHours + 1, part));
@@ -597,7 +600,7 @@ TEST_P(WaitingTest, ABatchOfMostlyNewHostsStartsNoWait) {
 }
 
 TEST(Sift, KeepsWhatIsNotSettledAndASampleThatStandsForTheRest) {
-  Replay replay = grown(1);
+  Replay replay = grown(1, {.update = &kPlainBursts});
   Replay::Member& member = replay.members()[0];
   tensor::Entries batch = service(3, 0, 1);
   batch.append({key(99'999), key(2), key(0), key(3)}, 5);
@@ -753,7 +756,7 @@ TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
 
 // The changes give a client, a silent server and a silent port other rows.
 TEST_P(WaitingTest, WhatANewTeamForgotReachesTheRowsAtItsFirstFlushWithAllCells) {
-  const UpdatePolicy policy{.cheap_cells = 0};
+  const UpdatePolicy policy{.usual_bin_share = 1, .cheap_cells = 0};
   Replay replay = grown(GetParam(), {.update = &policy});
   tensor::Entries strays = service(kHours, 1);
   for (uint64_t src = 10'000; src < 10'030; ++src)
