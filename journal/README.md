@@ -56,6 +56,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 
 - [Rounds and the cache](rounds-and-cache.md)
 - [Cheaper rounds and flushes](cheaper-rounds.md)
+- [What rounds and flushes still cost](upkeep-of-rows.md)
 - [The hops of a calm round](calm-rounds.md)
 - [Changes that wait](waiting-changes.md)
 - [Rows that keep up: open sums](open-sums.md)

@@ -165,7 +165,7 @@ The test is `AHeavyCellOfAStrongSourceDoesNotWait`.
 
 **A share of the energy was not enough either.** Checking every version of `classic` showed about 15 more wrong rows with each batch, up to 160 of 47,000, until the next flush.
 Their sources had sent an hour at once, and a component told apart those that had yet to, in the open bin alone. A cell moves a row by the root of its share times its bin's entry in the time column, which there is 1 and not 0.35. So 2% of the energy made 15%.
-A strong destination's verdict now says how much more its cells count, by the component that lies most in an open bin. A mean over its components only halved those series. With the largest, all five of them were gone but for 13 rows.
+A strong destination's verdict now says how much more its cells count, by the component that lies most in an open bin. A mean over its components only halved those series. With the largest, four series of 88 to 160 rows fell to 30 at most.
 On the standard stream at 45M cells, rounds took 0.21 us for 0.20. The test is `NorDoLighterOnesToAComponentThatLiesInTheOpenBin`.
 
 A burst is still judged within one batch. One host that trickles a tenth of its whole traffic between two flushes lags until the second. If many do, the flush counts them as surprises and nothing waits.

@@ -36,10 +36,12 @@ A row has 10 nonzeros of 32. A quick round keeps 4 to 12% of its cells, more as 
 
 | Change | Before | After | Where it was measured |
 |---|---|---|---|
-| A calm bin is read again ever more rarely | 279 | 243 | Flushes in `fit_study` at 45M cells, side by side. It was read 2 times in three hours |
+| A calm bin is read again ever more rarely | 279 | 243 | Flushes in `fit_study` at 45M cells, side by side. It was read twice in three hours |
 | The same | 500 | 400 | At 5M cells |
 | A quick round's sums use the sweeps' kernel, and its own is gone | 16.6 | 12.5 | At 45M cells |
-WRITE
+| No solve of the hosts after a refresh, unless a sample calls for it. [Sweeps now end with them](search-on-a-core.md) | 2,090 | 1,820 | Full refreshes of `many-campaigns` at 5M cells. On `drift`, 13,450 and 11,810 |
+| A refresh keeps what flushes have learnt of the stream, so the next is not hastened | 3,020 | 1,780 | Flushes of `drift`, in the same pair of runs |
+| Rows are encoded in one walk and on all threads, and counted from a sample a quarter as large | | | Not timed apart |
 
 **Calm.** Each reading waits until the calm has lasted three times as long as at the last one. A reading that corrects rows ends the calm, and so does a step that changes a component's product with the changes by a tenth.
 That product is in the books already, and it is just what the other modes' sums have missed. On the standard stream the destinations' step changed it by 0.1% at most, and the sources' by 6%. Under a scan of `classic` it was 50 to 70%.
@@ -52,6 +54,9 @@ The share of rows within 10%, at the worst of 20 checks at 5M cells, or of 6 at 
 | `drift` 9103 | 99.51%, 97.26% | 99.57%, 98.36% |
 | `standard` 9104 | 99.99%, 99.81% | 99.99%, 99.81% |
 | `standard` 7311, at 45M | 99.99%, 99.75% | 99.99%, 99.66% |
+| The same over four hours, with expiry by subtraction and 14 checks | 99.90%, 98.71% | 99.90%, 98.71% |
+
+`bench/pinned_fit.py` at 2M cells on three nodes, with seed 9431 and refits of 30 sweeps, gave at worst 0.999 of the best refit on `standard` and on `communities`. The reported fit erred by 0.0005 at most.
 
 ## What a large node waits for
 
@@ -64,7 +69,8 @@ These are ns an entry, at 100M cells in batches of a million. At 10M entries/s a
 | A flush, which runs beside the rounds | 14 | 16 or more | Clearing matrices 3.6 |
 
 In a node's profile, all that the rounds' thread does outside of loops was 22 ns an entry. So the model's step needs no splitting by tile, and overlapping it with the next delivery could save a fifth of a round's time at most.
-LARGE
+**That was not run on 32 cores.** At 3,000 ns an entry, 10M entries/s need all of them, so the node's whole cost is what caps it.
+
 ## Tried, or weighed and not built
 
 | Idea | What came of it |
@@ -80,4 +86,23 @@ LARGE
 
 ## What stands in the way
 
-STANDS
+The floor of 100 is missed by about three times. A flush at 100M cells on one member, in ns an entry of 217, of which about 50 were for reading bins again:
+
+| Work | | Bound by |
+|---|---|---|
+| The destinations' sums | 59 | A cold row for each faint one: 85% of those sums are then dropped |
+| Stepping and storing rows | 53 | 500 ns a row, in some 45 short operations |
+| The sources' and ports' sums | 53 | Rows that miss the second cache, and posting cells between threads |
+| Looking up and unpacking rows | 31 | A miss for each layer |
+| Finding the labels that are named | 12 | One more pass |
+
+No function has over 13% of it. The costs by the row fall as the tensor grows, and those by the cell do not.
+On nine nodes, a fifth of a quick round and of a flush is sending keys and numbering them at their owners, anew each time. Owners that kept those numbers between rounds would be the next design to try.
+
+**Other loads** are bound by the search, and not by this. The shares are of a node's time in `bench/workloads.py`'s cases, on busy cores on which each fell behind:
+
+| Case | us an entry | Full refreshes and looks | Solving the hosts after them, now gone | Rounds and flushes |
+|---|---|---|---|---|
+| `wide-logs` | 47, and 56 in 0.7.0 | 88% | 7% | 1% |
+| `rank-128` | 44 | 71% | 6% | 6% |
+| `five-minute-bins` | 8.6 | 58% | 2% | 4% |
