@@ -56,7 +56,7 @@ The share of rows within 10%, at the worst of 20 checks at 5M cells, or of 6 at 
 | `standard` 7311, at 45M | 99.99%, 99.75% | 99.99%, 99.66% |
 | The same over four hours, with expiry by subtraction and 14 checks | 99.90%, 98.71% | 99.90%, 98.71% |
 
-`bench/pinned_fit.py` at 2M cells on three nodes, with seed 9431 and refits of 30 sweeps, gave at worst 0.999 of the best refit on `standard` and on `communities`. The reported fit erred by 0.0005 at most.
+`bench/pinned_fit.py` at 2M cells on three nodes, with seed 9431 and refits of 30 sweeps, gave at worst 0.999 of the best refit on `standard` and on `communities`. The reported fit erred by 0.0004 at most.
 
 ## What a large node waits for
 
