@@ -30,3 +30,7 @@ The build was 32f204d9, on 100 machines of 2 virtual cores and 8 GB, with TLS. E
 - **A refused batch had first been sent on to its writer.** Each node that clients used sent 56 MB in two minutes.
 - **Large stripes go directly,** so each writer opened 2,500 connections. Others logged hundreds of "stream truncated", and writers "refused a connection: Bad file descriptor".
 - **After the cut,** the rows took 14 s and the other bins 13 s more. A recovery's team ended once, a second election followed, and then the gate waited 31 s for a refresh. The 510 nodes sent 80 GB in those 75 s, for a log of 68 MB.
+
+## The second question
+
+Since then the pace counts refused batches as a backlog, a version has one stripe, which goes by hubs, and a refresh makes few passes. **Can the same rig now be loaded, how fast, and how fresh is a feed on it?**

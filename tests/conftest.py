@@ -3,6 +3,7 @@
 import promises  # noqa: F401  # isort: skip  # First, because it limits NumPy's threads.
 
 import resource
+import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
@@ -56,6 +57,15 @@ def clusters_in(folder: Path) -> Iterator[StartCluster]:
         for cluster in started:
             cluster.close()
             print_logs(cluster.folder)
+
+
+@pytest.fixture
+def tmp_path(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Path]:
+    """Only a failed test's files are kept, since all together take 40 GB."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture
