@@ -31,6 +31,22 @@ So a false alarm is rare where a recovery is dear, and then costs the pause and 
 | Wait 2 s for any process whose kernel answers, as 0.7.0 did | Rejected on paper. A host that takes a machine's time stops its kernel too |
 | Extend the bar itself while the node is late | Rejected by reading. The choice among barred nodes goes by when their bars end, so it would change by itself |
 
+## On processes
+
+Three nodes held 11M cells each, under 50,000 entries/s, and a follower was stopped twice. A pause of 1.6 s brought no new attempt. In one of 2.3 s it was left out after 2.05 s and taken back at 2.5 s, and a version came at 2.7 s with no tile moved.
+
+## A zone's twelve seconds
+
+[The loss of a zone](recovery-at-any-size.md#four-times-the-hours) had twice cost over 10 s, though a version came within 2 s. We had suspected a request that waits at a surviving node, or a refresh. It was the sender.
+It left a silent node after about 2 s, but only once for each batch, so that a slow link would not lose every try. If its next node was stopped too, it sat out its timeout of 10 s. It now leaves up to four.
+
+    bench/failover.py --nodes 9 --threads 1 --preload 3000000 --hour-entries 1500000 --rate 60000 --seconds 10 freeze:4:leader ...
+
+| Worst freshness in six faults, s | |
+|---|---|
+| Before | 3.0, 3.6, 10.3, 12.1, 12.1, 12.8 |
+| Now | 3.1, 3.1, 3.2, 3.9, 4.6, 5.2 |
+
 ## What stands in the way
 
-A node with no work is prompt more easily than a worker, so only its return shows whether it keeps pace. None of this has run on separate machines.
+A node with no work is prompt more easily than a worker, so only its return shows whether it keeps pace. A sender still spends 2 s on each silent node that it meets. None of this has run on separate machines.

@@ -38,6 +38,18 @@ The simulation was never as bad as the real run, since its rounds are quick. A f
 | The same for a load whose refreshes take under a second | **Lost.** Two large batches some seconds apart became one load |
 | A pause that grows with the number of nodes | Rejected on paper. A slow disk does the same to three nodes |
 
+## When a load has eased
+
+The three `Feed` simulations with refreshes of 6 s had been disabled. After these changes they passed, but by chance: with 0 to 111 us more for each computation, two of twelve runs missed their bound of 58 s.
+
+Their loads never eased, and so ran for the whole eight refreshes' time. A round that had waited 6 s for a rebalance counted as needed by the senders, and spoiled the three calm spans in a row that a relapse demands.
+Now a round counts for at most four times its entries' best speed, and the three spans are judged together. We did not try the two apart.
+
+| Worst lag in twelve runs, s | Least | Median | Most |
+|---|---|---|---|
+| Before | 46.0 | 48.2 | 58.6 |
+| Now | 34.4 | 44.0 | 46.4 |
+
 ## What stands in the way
 
 The first version must be made before a load may save its cells, and all batches are refused meanwhile. That was 37 s on 1,000 nodes. A cancelled refresh also runs on until its root's next broadcast, and no other can start before.

@@ -78,7 +78,7 @@ Single runs on four cores of a shared machine. The new build also has checks on 
 ## What stands in the way
 
 1. **A refresh that a version waits for.** It takes 3 to 4.6 s at 10 to 15M nonzeros on four cores. In the slower run of the 72 hours, one refresh after 91,000 entries was 6.0 of the 7.3 s. So a sender that declared its backlog would gain little there.
-2. **Rounds wait for an overdue flush, and for a rebalance that has missed four rounds.** Where every job takes 6 s, the simulated feed was 70 s behind after a burst, against a bound of 58 s. Those three `Feed` tests are disabled, though the other two passed in their last run.
+2. **Rounds wait for an overdue flush, and for a rebalance that has missed four rounds.** Where every job takes 6 s, the simulated feed was 70 s behind after a burst, against a bound of 58 s. [Those tests now pass](knowing-a-load.md#when-a-load-has-eased), though the rounds still wait.
 3. **Rounds do not overlap.** The next batches are admitted only with the publication, so nothing but decoding could be done ahead. At 40M nonzeros on four cores, a round's delivery took 14 ms, its apply 100, its model 94 and its merge 11. The overlap that is left is of one part's apply with the last part's model, within a version. It was not built.
 4. **An idle node** woke 109 times a second and used 0.7% of a core, and the leader of nine 2.4%. The root's own look at its schedules was ten of those, and is now one. About twenty other loops poll.
 

@@ -48,4 +48,4 @@ Five processes under a feed shared two cores with 60 busy loops for 70 s. No nod
 
 ## What stands in the way
 
-A process that stands still for 1.4 s now costs a recovery, where it took 2 s. Nothing but time tells it from a dead one. The elections of hundreds of real machines also wait for new connections, which the simulation does not have. Neither change has run on separate machines.
+A process that stands still for 1.4 s now costs a recovery, where it took 2 s. Nothing but time tells it from a dead one. [That has since been made rare or cheap](false-alarms.md). The elections of hundreds of real machines also wait for new connections, which the simulation does not have. Neither change has run on separate machines.

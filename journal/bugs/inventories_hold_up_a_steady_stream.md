@@ -25,3 +25,5 @@ That does little for the tester's scene. There sketches were 11% of an inventory
 We rejected on paper letting every inventory stand until probes have found some share of the weakest component. Many groups that are just short of paying could then all grow unseen, and a share small enough to be safe is reached between any two looks.
 
 Acknowledgements [no longer wait for a refresh](ack_waits_for_refresh.md), so the script now times each batch to its version.
+
+Since [probes go on beside a look](../probes-beside-looks.md), a version waits for an inventory only if a probe has failed: 1 to 4 of 70, against 18 or 19.

@@ -4,4 +4,6 @@
 
 After a kill in the feed that followed, one version waited 29 s for two checks.
 
-**Test.** None yet. It has been seen only on separate machines, with `bench/on_machines.sh`.
+**Fixed in part.** [A load now outlives a new attempt](../knowing-a-load.md), and [probes go on beside a long look](../probes-beside-looks.md). No load of that size has run since.
+
+**Test.** `Load.NeedsNoRefreshForAFailure` covers the failures. The refreshes' time shows only on separate machines, with `bench/on_machines.sh`.

@@ -14,6 +14,6 @@
 
 So no wait in the protocol explains the rest. The simulation has tiny files, and cannot test the suspicion that each small read is decoded from over a hundred holders. That needs many machines.
 
-**Since [pulses](../pulses.md),** nine processes publish again within 2 s of losing a zone. In two of seven such runs the worst freshness was still over 10 s, [which is not traced](../recovery-at-any-size.md#four-times-the-hours).
+**Since [pulses](../pulses.md),** nine processes publish again within 2 s of losing a zone. In two of seven such runs the worst freshness was still over 10 s, [which was the sender's doing](../false-alarms.md#a-zones-twelve-seconds) and is fixed.
 
 **Test.** `test_the_loss_of_a_zone_holds_up_versions_for_15_seconds_at_most`, in `tests/test_known_issues.py`, with `--issues-at-scale`.

@@ -46,6 +46,10 @@ struct Policy {
   double least_pressure = 0.6;
   double least_growth = 0.25;
 
+  // A round that takes over so many times its entries' best has waited for a job, and that says
+  // nothing of the senders.
+  int slowest_round = 4;
+
   uint64_t most_unstored = 4;  // In full admissions.
 };
 constexpr Policy kPolicy;
@@ -53,23 +57,25 @@ constexpr Policy kPolicy;
 }  // namespace
 
 void Pace::Pressure::note(uint64_t entries, Duration took, uint64_t full_admission) {
+  if (entries > 0) {
+    entries_ += entries;
+    largest_ = std::max(largest_, entries);
+    seconds_an_entry_ = std::min(seconds_an_entry_, to_seconds(took) / entries);
+    const Duration at_best = from_seconds(entries * seconds_an_entry_);
+    const bool is_large = entries >= std::min<double>(kPolicy.full * largest_, full_admission);
+    if (is_large) took = std::min(took, kPolicy.slowest_round * at_best);
+    needed_ += is_large ? took : at_best;
+  }
   passed_ += took;
-  if (entries == 0) return;
-  entries_ += entries;
-  largest_ = std::max(largest_, entries);
-  seconds_an_entry_ = std::min(seconds_an_entry_, to_seconds(took) / entries);
-  const bool is_large = entries >= std::min<double>(kPolicy.full * largest_, full_admission);
-  needed_ += is_large ? took : from_seconds(entries * seconds_an_entry_);
 }
 
-int Pace::Pressure::eased_spans(Duration span, uint64_t tensor) {
-  if (passed_ < span) return eased_spans_;
-  const bool has_eased =
-      needed_ < kPolicy.least_pressure * passed_ && entries_ < kPolicy.least_growth * tensor;
+bool Pace::Pressure::has_eased(Duration span, int spans, uint64_t tensor) {
+  if (passed_ < spans * span) return false;
+  const bool has_eased = needed_ < kPolicy.least_pressure * passed_ &&
+                         entries_ < spans * kPolicy.least_growth * tensor;
   passed_ = needed_ = {};
   entries_ = 0;
-  eased_spans_ = has_eased ? eased_spans_ + 1 : 0;
-  return eased_spans_;
+  return has_eased;
 }
 
 void Pace::observe(const Facts& facts) {
@@ -175,11 +181,12 @@ bool Pace::is_over(const Facts& before) {
   const uint64_t stored = (facts_.pending - facts_.unstored) - (before.pending - before.unstored);
   if (before.is_held || (stored == 0 && !before.is_starved) || now < backlog.fed_at) return false;
   backlog.pressure.note(stored, now - before.now, facts_.full_admission);
-  const int eased = backlog.pressure.eased_spans(std::max(facts_.refresh, kPolicy.noticeable),
-                                                 facts_.nonzeros + facts_.pending);
   // A sender that is slower than the rounds, but too fast for versions, must not keep refreshes
   // busy.
-  if (!is_load() || eased < (has_eased_ ? kPolicy.taking : 1)) return false;
+  const bool has_eased =
+      backlog.pressure.has_eased(std::max(facts_.refresh, kPolicy.noticeable),
+                                 has_eased_ ? kPolicy.taking : 1, facts_.nonzeros + facts_.pending);
+  if (!is_load() || !has_eased) return false;
   has_eased_ = true;
   return true;
 }

@@ -73,15 +73,15 @@ class Pace {
    public:
     // A round, or with no entries a wait.
     void note(uint64_t entries, Duration took, uint64_t full_admission);
-    int eased_spans(Duration span, uint64_t tensor);  // In a row, up to now.
+    // Over so many spans together, if they have just passed.
+    bool has_eased(Duration span, int spans, uint64_t tensor);
 
    private:
     uint64_t largest_ = 0;                // Of the rounds.
     double seconds_an_entry_ = HUGE_VAL;  // In the quickest.
-    uint64_t entries_ = 0;                // These three are of the present span.
+    uint64_t entries_ = 0;                // These three are since the last verdict.
     Duration passed_{};
     Duration needed_{};
-    int eased_spans_ = 0;
   };
 
   struct Backlog {

@@ -129,6 +129,17 @@ TEST_F(PaceTest, ALoadLastsOnlyWhileTheRoundsWorkTwiceAsLongAsTheyWait) {
   }
 }
 
+TEST_F(PaceTest, RoundsThatWaitForAJobDoNotKeepALoadUp) {
+  facts_.nonzeros = 0;
+  for (int i = 0; i < 2000; ++i) round(kFull);
+  const Time eased_at = facts_.now;
+  for (int i = 0; pace_.is_load(); ++i) {
+    round(kFull, i % 40 == 0 ? 5s : 100ms);
+    starve(150ms);
+    ASSERT_LT(facts_.now, eased_at + 4 * facts_.refresh);
+  }
+}
+
 // Rounds have fixed costs, so any feed can keep them busy.
 TEST_F(PaceTest, ALoadEndsOnceItsAdmissionsHaveShrunk) {
   facts_.nonzeros = 0;
