@@ -45,7 +45,7 @@ The sum first came before every catch-up, also of small models. That one message
 
 ## The result
 
-The same command on 32 quiet cores, once, with all four changes: **36.7 bytes a nonzero with the preload,** and 32.8 in the timed load. The profiled run before them had reached 4.2 GB, or about 42. The changes were not run apart there.
+`bench/heap.py` with `--window 100M --timed-hours 1 --seed 811027` on 32 quiet cores, once, with all four changes: **36.7 bytes a nonzero with the preload,** and 32.8 in the timed load. The profiled run before them had reached 4.2 GB, or about 42 by samples a second apart. So that run did not reach the 53 to 61, which were of an earlier build and four timed hours. The changes were not run apart there.
 The largest heap had 3,043 MB, of which 479 are the patterns, which are new since the first profile.
 
 ## What is left
