@@ -157,6 +157,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Having the compiler check the node's lock](node-lock.md)
 - [HTTP: an event loop, and threads only while a handler runs](http.md)
 - [Readers](readers.md)
+- [The fixed costs of a cluster](fixed-costs.md)
 - [Exports, deep lists of labels, and Python's addresses](client-speed.md)
 
 ## Counting each row once

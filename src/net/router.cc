@@ -189,8 +189,11 @@ void Router::pass_on(NodeId to, Lane lane, const Item& item) {
       [[fallthrough]];
     case Manner::kRelayed:
       return hold({to, lane}, single, 0s);
-    case Manner::kPooled:
-      return hold({to, lane}, single, kPolicy.pooling);
+    case Manner::kPooled: {
+      // A sender that has the link to itself may be reading one thing after another.
+      const bool is_alone = std::exchange(last_pooled_[{to, lane}], item.from) == item.from;
+      return hold({to, lane}, single, is_alone ? 0s : kPolicy.pooling);
+    }
     case Manner::kGathered: {
       const bool is_last = ++loads_[{to, lane}].answers >= expected_answers_[{to, lane}];
       return hold({to, lane}, single, is_last ? 0s : kPolicy.gathering);

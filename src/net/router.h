@@ -85,6 +85,7 @@ class Router {
 
   std::map<Link, Load> loads_;
   std::map<Link, size_t> expected_answers_;  // To what that node last gave this one to pass on.
+  std::map<Link, std::optional<NodeId>> last_pooled_;  // The sender of the last such request.
   int open_batches_ = 0;
   std::optional<Time> timer_due_;  // Set while a task waits to release loads.
   const std::unique_ptr<Signal> timer_moved_;

@@ -77,6 +77,16 @@ TEST_F(RouterTest, ARelayPoolsTheBulkRequestsOfItsRow) {
   for (const NodeId id : {0, 1}) EXPECT_EQ(heard_[id], (Heard{{8, "answer"}}));
 }
 
+TEST_F(RouterTest, ARelayHoldsOnlyTheFirstOfOneNodesRequestsInTurn) {
+  const Time began = world_.now();
+  for (size_t asked = 1; asked <= 20; ++asked) {
+    world_.call(
+        0, [&] { routers_[0]->send(8, routers_[0]->path_to(8, kLane, Route::kByRelay), "ask"); });
+    ASSERT_TRUE(world_.run_until([&] { return heard_[0].size() == asked; }, 1s));
+  }
+  EXPECT_LT(world_.now() - began, 300ms);
+}
+
 TEST_F(RouterTest, BothLegsOfARelayedMessageGoRoundCutLinks) {
   world_.fabric().cut(0, 2);
   world_.fabric().cut(8, 2);
