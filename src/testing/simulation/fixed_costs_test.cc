@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "cluster/leader/pace.h"
 #include "cluster/ledger/messages.h"
 #include "consensus/messages.h"
 #include "testing/simulation/scenario_test.h"
@@ -17,6 +18,7 @@ class FixedCosts : public Scenario {
  protected:
   static constexpr int kBatchesPerSecond = 150;
   static constexpr int kReadsPerSecond = 400;
+  static constexpr net::MessageKind kChunk = 8;
   static constexpr net::MessageKind kProbe = 12;
 
   // Over the whole cluster.
@@ -114,9 +116,25 @@ TEST_F(FixedCosts, EachOfNineNodesWritesOneStripeForAVersion) {
   EXPECT_LE(rates.messages[ledger::PleaseAdmit::kKind], 1.3 * 9 * rates.versions);
   EXPECT_LE(rates.syncs, 100);
   EXPECT_LE(rates.messages[consensus::Append::kKind], 400);
-  EXPECT_LE(rates.all_messages, 3500);
-  EXPECT_LE(worst_acknowledgement_, 1100ms);
+  EXPECT_LE(rates.all_messages - rates.messages[kChunk], 2400);
+  EXPECT_LE(worst_acknowledgement_, leader::Pace::usual_freshness(9));
   EXPECT_LE(worst_read_, 40ms);
+}
+
+TEST_F(FixedCosts, AWriterThatIsNotHeardDelaysAdmissionsByAQuarterOfTheTargetAtMost) {
+  ASSERT_NO_FATAL_FAILURE(start(5));
+  int lost = 0;
+  world().fabric().set_filter([&](NodeId /*from*/, NodeId /*to*/, Lane /*lane*/,
+                                  BytesView message) {
+    const bool is_lost = wire::Reader(message).get<net::MessageKind>() == ledger::Gathered::kKind;
+    lost += is_lost;
+    return !is_lost;
+  });
+  worst_acknowledgement_ = {};
+  world().run_for(5s);
+  world().fabric().set_filter(nullptr);
+  EXPECT_GT(lost, 0);
+  EXPECT_LE(worst_acknowledgement_, leader::Pace::usual_freshness(5) * 5 / 4);
 }
 
 TEST_F(FixedCosts, Of48NodesAThirdWriteAndProbesTakeTurns) {
@@ -126,8 +144,9 @@ TEST_F(FixedCosts, Of48NodesAThirdWriteAndProbesTakeTurns) {
   EXPECT_LE(rates.syncs, 600);
   EXPECT_LE(rates.messages[consensus::Append::kKind], 1600);
   EXPECT_LE(rates.messages[kProbe], 2200);
-  EXPECT_LE(rates.all_messages, 20'000);
-  EXPECT_LE(worst_acknowledgement_, 1500ms);
+  EXPECT_LE(rates.all_messages - rates.messages[kChunk], 9500);
+  EXPECT_LE(rates.messages[kChunk], 12'000);
+  EXPECT_LE(worst_acknowledgement_, leader::Pace::usual_freshness(48));
   EXPECT_LE(worst_read_, 80ms);
 }
 
