@@ -316,4 +316,4 @@ Read by someone who wrote none of these changes.
 | `test_a_site_excuses_no_traffic_of_another` replaces a known issue's test | Stricter. It has the old scene, counts south's findings where the old one wanted any, and adds the other direction, an entry by peer, a change of the table and a restart |
 | `test_a_known_good_entry_shows_no_words_of_another_site` | Stricter. South's entry for a host that has moved to north was shown without its words, and is now left out. The list is still compared whole |
 | `limits_test` | Yes. Every old file and value is still there. It gains `memory.high` and quotas of both versions |
-| A seed gets 600 s of processor time, and not of the clock | **It was not.** It catches any loop, and the scheduler reports tasks that all wait. But tasks share one thread, and the node's code has real mutexes and `call_once`, as in `Binding`, `CachedFile` and `Layer`. If a task were suspended inside one, the next would sleep for ever, and the run would hang and name no seed. We know of no such place, but only comments forbid one. `simulate` now also ends a seed that has used under 10 ms in two minutes |
+| A seed gets 600 s of processor time, and not of the clock | **It was not.** It catches any loop, and the scheduler reports tasks that all wait. But tasks share one thread, and the node's code has real mutexes and `call_once`, as in `Binding`, `CachedFile` and `Layer`. If a task were suspended inside one, the next would sleep for ever, and the run would hang and name no seed. We know of no such place, but only comments forbid one. `simulate` now also ends a seed that has used under 10 ms in two minutes. Two seeds that a preloaded library made lock a mutex twice used 0.2 s together, and were ended and named after 240 s |

@@ -39,7 +39,7 @@ The highest role with all groups' sites would make a reader of south an analyst 
 |---|---|
 | cpp-jwt 1.4 | Only headers, so a security fix would not reach installed nodes. It also needs a third JSON library |
 | rhonabwy 1.1 | Reads JWKs itself, but brings its own HTTP client and two more libraries |
-| libjwt 1.10 | Built first. Small, and on OpenSSL. It takes keys only as PEM, which cost 45 lines, and has no PS256, which banks' providers insist on |
+| libjwt 1.10 | Built first. Small, and on OpenSSL. It takes keys only as PEM, which cost 45 lines, and has no PS256, which some providers use |
 | **cjose 0.6** | What Apache's module for OpenID Connect uses. It reads JWKs and has PS256. We had overlooked it |
 
 Both let the token choose its algorithm. With libjwt, a token signed by HS256 with the public key as its secret passed, and we refused that afterwards. cjose is given only the public parts of RSA and EC keys, and only tokens of nine algorithms. The test has both cases, and `none`.
@@ -60,7 +60,7 @@ Anyone can make a node ask the provider about a code. Against a provider that he
 
 Glewlwyd starts in about a second on an SQLite file, so the eight tests take 14 s on two cores. Its user info answered 401 to every token. We first blamed a key without an id, but it wants `access-token-duration` set, which it calls optional. Only a user with no groups showed that, since others never need the user info.
 
-With libjwt, the check of ID tokens ran 600,000 fuzzed inputs under AddressSanitizer with no fault. The library itself was not instrumented.
+With libjwt, the check of ID tokens ran 600,000 fuzzed inputs under AddressSanitizer with no fault. The library itself was not instrumented. With cjose, a real node refused 240 malformed tokens against nine odd keys, and the long run has not been repeated.
 
 ## What stands in the way
 
