@@ -5,13 +5,15 @@ released/make_everything.py made each archive, and recorded what that cluster an
 
 import json
 import tarfile
+from copy import deepcopy
 from pathlib import Path
 
 import pytest
 
-from promises.nemesis import eventually
+from promises.nemesis import eventually, kill, start
 from promises.record import Json
 from released.make_everything import OPEN_HOUR, SEALED_HOUR, block, hour
+from released.make_unsealed import SCANS
 from support.access import Secured
 from support.api import ask, latest, put
 from support.findings import scan
@@ -88,3 +90,38 @@ def test_the_backup_restores_everything(stored: Json, start_cluster: StartCluste
     secured = Secured(start_cluster, tmp_path, *stored["settings"])
     tidecp("restore", *TAKE_OVER, *secured.as_admin, tmp_path / "released" / "backup")
     check_everything(secured, stored)
+
+
+def test_folders_of_protocol_5_keep_their_findings_and_seal_their_old_hour(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """released/make_unsealed.py made the archive. No batch is sent."""
+    with tarfile.open(RELEASED / "unsealed" / "protocol-5.tar.xz") as packed:
+        packed.extractall(tmp_path / "cluster-0")
+    held = json.loads((tmp_path / "cluster-0" / "held.json").read_text())
+    cluster = start_cluster(3)
+    cluster.promote()
+
+    def check(after: int) -> None:
+        version = latest(cluster, after + 1)
+        for field in ("covers", "nonzeros", "cell_digest"):
+            assert version[field] == held["latest"][field]
+        for path, answer in held["answers"].items():
+            wanted = lasting_part(deepcopy(answer)) if path.startswith("latest") else answer
+            assert cut_to(ask(cluster, "GET", f"/v1/versions/{path}").json(), wanted) == wanted, path
+        events = ask(cluster, "GET", "/v1/events?after=0&limit=1000").json()["events"]
+        assert [(it["id"], it["type"], it["finding"]["id"]) for it in events] == [
+            (i, "opened", i) for i in range(1, SCANS + 1)
+        ]
+        assert ask(cluster, "GET", "/v1/known-good").json()["known_good"] == ["192.0.2.201"]
+
+    def is_sealed() -> bool:
+        nodes = cluster.describe()["nodes"]
+        return bool(nodes) and all(2 * node.get("sealed_nonzeros", 0) > node.get("nonzeros", 0) for node in nodes)
+
+    check(held["latest"]["version"])
+    eventually("most cells to be in files", is_sealed)
+    version = latest(cluster)["version"]
+    kill(cluster.nodes)
+    start(cluster.nodes)
+    check(version)
