@@ -107,6 +107,7 @@ In the worst version, sweeps alone gained 0.7% of the fit. Looks now vouch for a
 
 ## Passes over all cells
 
+[They have since been measured, and cut](few-passes.md).
 On 48 machines a refresh in a load took 2.5 to 5 us a cell, and the kernels had a ninth of that. These counts are from reading the code, and were not measured.
 
 | Step of a full refresh | Passes |

@@ -58,7 +58,7 @@ A tensor that only grows keeps the old limit. Its gate closes at a growth of one
 
 ## Threads
 
-Timers on 32 quiet cores showed a cold start's refreshes at 3.3 to 4.4 s, with 4.3 cores busy. The search took as long as on one thread. There were four causes.
+Timers on 32 quiet cores showed a cold start's refreshes at 3.3 to 4.4 s, with 4.3 cores busy. The search took as long as on one thread. Profiles showed four causes.
 
 | Cause | Change |
 |---|---|
@@ -68,11 +68,47 @@ Timers on 32 quiet cores showed a cold start's refreshes at 3.3 to 4.4 s, with 4
 | A core was one run, so raking, merging, sampling and the sieve of fibres had one thread | Four runs, and raking by slots |
 
 The first two took three refreshes on 32 threads from 17.2, 7.8 and 11.7 s of processor time to 14.1, 5.2 and 8.3.
+**But on the 32 quiet cores no stage became quicker.** So those were not what the wall time waits for.
+
+| `bench --nodes 1 --seed 570113 --preload 10M --rate 1M --seconds 25`, three runs | Before these four | After | Target |
+|---|---|---|---|
+| Freshness p99, s | 7.0, 3.2, 8.4 | 9.5, 6.5, 5.5 | 2 |
+| `ingest` of one host's 72 hours until published, s | 4.7, 4.3, 4.2 | 4.9, 3.9, 3.9 | 3 |
+| Busy cores | 4.3 | 4.7 | |
+
+The second build also had other changes to the pace and the rounds.
 
 ## A wrong fit, and a wrong guess about it
 
 With the new order of modes, the scene of a perfect hour that trickles in reported 0.9962 for 0.9891. We guessed that the gate leaves too much room near a fit of 1, and halving that changed no digit.
 Looks had measured the true fit all along. Their reading counted only if it was surer than the books, and the books had no doubt at all. It now also counts if it contradicts them by four standard errors.
+
+## The steady cost
+
+Both builds ran side by side, on one thread, before and after all of these changes. The figures are nanoseconds an entry, and the aim is 250.
+
+| `fit_study --checks 0` | Probes | Looks | Expiries | Full refreshes | All |
+|---|---|---|---|---|---|
+| 30M cells that grow, before: `--seed 7431 --entries 50000000 --preload 35000000 --batch-entries 100000` | 260 | 130 | | 970 | 1,360 |
+| Now | 250 | 120 | | 810 | 1,180 |
+| A window of 74M, before: `--seal --seed 7411 --hours 13 --retain-bins 8 --entries 195000000 --preload 119000000 --batch-entries 300000` | 80 | 40 | 0 | 740 | 860 |
+| Now | 90 | 60 | 70 | 510 | 730 |
+
+The first refresh of that window, of 84M cells, fell from 30 passes and 539 ns a cell to 14 and 293. Both runs had a peak of 1.40 GB.
+
+## The 2%
+
+All seeds were new. The first row ran before the changes for threads.
+
+| Trial | Versions | Reference | Worst |
+|---|---|---|---|
+| `bench/large_fit.py`, signed, seeds 930101 to 930106 | 74 | NumPy | 0.9952 |
+| The same, nonnegative, seeds 930201 to 930204 | 50 | NumPy | 0.9976 |
+| `bench/pinned_fit.py`, standard, over 2M cells | 5 | `verify` with 25 sweeps, and random starts for one | 0.997 |
+| A 24-hour window of the standard stream at 3.5M cells, with 15 of its expiries by subtraction | 10 | The seeded refit, and 10 sweeps | 0.997 |
+| The same of `drift`, which is too poor a fit for that | 9 | The same | 0.993 |
+
+In the fourth row all measured rows were within 10%, and the reported fit within 0.0009.
 
 ## Weighed and not built
 
@@ -82,3 +118,12 @@ Looks had measured the true fit all along. Their reading counted only if it was 
 | Search the core first, and sweep only the winner | It saves three passes of nine in a refresh that lifts. But the lift could then not be compared with the model's exact fit |
 | Hand a look's winner to the refresh | The scouts are an eighth of the refresh that follows, which has newer cells |
 | Give tries to other members | A refresh after the first has three at most |
+
+## What stands in the way
+
+1. **Threads do not shorten a refresh.** On 32 quiet cores a sweep of 20M cells takes 0.45 to 0.75 s, about what one thread needs, and the core, the scouts and the inventory take 0.3 to 1 s each. Tries do run side by side at full speed, so the helpers wake. Page faults of fresh matrices and posting are suspects, and neither was measured. Time one MTTKRP there on 1, 4 and 32 threads first.
+2. **A cold start's long waits are a failed check and then two searches in a row.** The one that is under way was frozen before the pattern came. The next takes 3.3 s or more, and no stage is a third of that.
+3. **A calm refresh takes 70 to 135 ns a cell, and an 8-hour window needs one in most hours.** Its three passes and its labels are the rest of the way to 250, so that needs the fused pass, or a subtraction that is right for a component which is ending.
+4. **A team exchanges all keys three or four times in a refresh,** once for each `Layout`. Each took 0.65 s of 19 where a member had a label for every few cells.
+5. **Low ranks and raw counts still get a full refresh for nearly every batch,** and an inventory is still about half of a look. Neither was touched.
+6. **`cp/search` has 5,615 lines.** These changes made no move needless.
