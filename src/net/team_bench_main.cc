@@ -10,6 +10,7 @@
 
 #include "env/os/credentials.h"
 #include "env/os/real_env.h"
+#include "env/os/tls.h"
 #include "env/os/scratch_folder.h"
 #include "net/teams.h"
 
@@ -67,7 +68,7 @@ void measure(Env& env, Team& team, const Settings& settings) {
 void run_node(NodeId self, const Settings& settings, const os::ScratchFolder& scratch,
               Board& board) {
   os::Options options{.self = self, .dir = scratch / std::to_string(self)};
-  if (settings.tls) options.credentials = scratch / "keys";
+  if (settings.tls) options.tls = std::make_shared<os::Tls>(scratch / "keys");
   os::RealEnv env(options);
   env.address().copy(board.addresses[self].data(), board.addresses[self].size() - 1);
   const std::vector<NodeId> members = first_nodes(settings.nodes);

@@ -66,13 +66,13 @@ class Provider:
         self.north, self.south = (self.token(f"ann@{site}", "analyst", site) for site in ("north", "south"))
         north = port_scan("10.1.0.1", "10.1.0.2") + calls("10.1.0.5")
         south = (
-            port_scan("10.77.0.1", "10.77.0.2") + calls("10.77.0.5", 20) + port_scan("10.77.0.9", "198.51.100.9", 70)
+            port_scan("10.76.0.1", "10.76.0.2") + calls("10.76.0.5", 20) + port_scan("10.76.0.9", "198.51.100.9", 70)
         )
         both = port_scan("192.0.2.5", "198.51.100.1") + port_scan("192.0.2.5", "203.0.113.1", 150, first=1000)
         other = port_scan("192.0.2.77", "203.0.113.2") + port_scan("172.31.0.1", "172.31.0.2") + calls("172.31.0.5")
         for batch, rows in (
             ("n/0?site=north", north),
-            ("south:1/0?site=south&cursor=10.77.0.1", south),
+            ("south:1/0?site=south&cursor=10.76.0.1", south),
             ("p/0", both + other),
         ):
             assert secured.ask(self.admin, "PUT", f"/v1/batches/{batch}", f"{HEADER}\n{rows}").status == 200
@@ -87,8 +87,8 @@ class Provider:
             for it in await_findings(secured.cluster, 7)
         }
         for finding in self.ids.values():
-            self.client(self.admin).triage(finding, owner="ann@south", note="Asked about 10.77.0.5@south.")
-        self.client(self.admin).add_known_good("10.77.9.9@south", reason="South's monitor")
+            self.client(self.admin).triage(finding, owner="ann@south", note="Asked about 10.76.0.5@south.")
+        self.client(self.admin).add_known_good("10.76.9.9@south", reason="South's monitor")
 
     def client(self, token: str) -> Client:
         return Client(self.secured.cluster.urls, token=token, ca_file=self.secured.keys / "ca.pem")
@@ -119,7 +119,7 @@ def test_no_route_shows_another_site(provider: Provider) -> None:
     metrics = provider.ask("GET", "/metrics", token=provider.admin).text
     patterns = set(re.findall(r'tidecp_http_requests_total\{route="(/v1/[^"]*)"', metrics)) | {"/metrics"}
     assert len(patterns) > 45
-    hosts = ["10.1.0.1@north", "198.51.100.9", SERVER, "192.0.2.5", "10.77.0.1@south", "203.0.113.1", "172.31.0.1"]
+    hosts = ["10.1.0.1@north", "198.51.100.9", SERVER, "192.0.2.5", "10.76.0.1@south", "203.0.113.1", "172.31.0.1"]
     values: dict[str, list[object]] = {"version": ["latest"], "id": list(range(1, 12)), "address": [*hosts]}
     values |= {"producer": ["n", "south:1", "p"], "label": [*hosts], "mode": ["src"], "hour": [FIRST_HOUR]}
     bodies: dict[str, list[Json]] = {
@@ -151,7 +151,7 @@ def test_no_route_shows_another_site(provider: Provider) -> None:
 
 def test_similar_hosts_are_those_that_the_token_may_see(provider: Provider) -> None:
     host = "10.1.0.5@north"
-    assert {it["label"] for it in provider.client(provider.admin).similar(host)} == {"10.77.0.5@south", "172.31.0.5"}
+    assert {it["label"] for it in provider.client(provider.admin).similar(host)} == {"10.76.0.5@south", "172.31.0.5"}
     assert provider.client(provider.north).similar(host) == []
     assert provider.ask("GET", f"/v1/hosts/{host}/similar", token=provider.south).status == 403
 
@@ -159,9 +159,9 @@ def test_similar_hosts_are_those_that_the_token_may_see(provider: Provider) -> N
 def test_a_shared_finding_has_only_the_sites_own_part(provider: Provider) -> None:
     north, ids = provider.client(provider.north), provider.ids
     seen = {it["id"]: it for it in north.findings()}
-    assert set(seen) == {ids[it] for it in ("10.1.0.1@north", SERVER, "192.0.2.5", "10.77.0.9@south")}
+    assert set(seen) == {ids[it] for it in ("10.1.0.1@north", SERVER, "192.0.2.5", "10.76.0.9@south")}
     assert {it["finding"]["id"] for it in north.events()} == set(seen)
-    beacon, scan, visit = (seen[ids[it]] for it in (SERVER, "192.0.2.5", "10.77.0.9@south"))
+    beacon, scan, visit = (seen[ids[it]] for it in (SERVER, "192.0.2.5", "10.76.0.9@south"))
     assert (beacon["src"], beacon["counts"]) == (
         ["10.1.0.5@north"],
         {"sources": 1, "destinations": 1, "ports": 1, "flows": 48},
@@ -172,21 +172,21 @@ def test_a_shared_finding_has_only_the_sites_own_part(provider: Provider) -> Non
     for it in (beacon, scan, visit):
         assert (it["shared"], it["notes"], it["owner"], it["components"]) == (True, [], None, [])
         assert provider.ask("PATCH", f"/v1/findings/{it['id']}", {"status": "false"}).status == 403
-    assert provider.ask("PATCH", f"/v1/findings/{ids['10.77.0.1@south']}", {"status": "false"}).status == 404
+    assert provider.ask("PATCH", f"/v1/findings/{ids['10.76.0.1@south']}", {"status": "false"}).status == 404
     provider.client(provider.admin).triage(ids["10.1.0.1@north"], note="Please look at 10.1.0.1@north.")
     own = north.triage(ids["10.1.0.1@north"], note="It is our audit.")
     assert ("shared" in own, [it["author"] for it in own["notes"]]) == (False, ["admin.token", "ann@north"])
 
     # A filter must not tell of what is left out, by matching or by failing to.
     for name, value in (
-        ("host", "10.77.0.5@south"),
+        ("host", "10.76.0.5@south"),
         ("host", "203.0.113.1"),
         ("tag", "southern"),
         ("port", "1001"),
         ("owner", "ann@south"),
     ):
         assert north.findings(**{name: value}) == list(north.events(0, follow=False, **{name: value})) == []
-    assert north.findings(hide="10.77.0.0/16@south,172.31.0.5,203.0.113.1") == north.findings()
+    assert north.findings(hide="10.76.0.0/16@south,172.31.0.5,203.0.113.1") == north.findings()
     assert [it["id"] for it in north.findings(tag="threat", direction="outbound")] == [beacon["id"]]
     for query in ("site=south", "site=north,south", "component=any"):
         assert provider.ask("GET", f"/v1/events?{query}").status == 403
@@ -205,7 +205,7 @@ def test_cells_and_pages_keep_to_the_sites(provider: Provider) -> None:
     }
     assert len(north.query(limit=None)) == north.decompose()["nonzeros"] == 204
     assert len(north.get("/v1/hosts/10.1.0.1@north/cells?limit=1000")["cells"]) == 100
-    assert provider.ask("POST", "/v1/query", {"findings": [provider.ids["10.77.0.1@south"]]}).status == 404
+    assert provider.ask("POST", "/v1/query", {"findings": [provider.ids["10.76.0.1@south"]]}).status == 404
     for token, status in ((provider.admin, 403), (provider.south, 403), (provider.north, 200)):
         after = provider.ask("POST", "/v1/query", {"limit": 1}, token).json()["next"]
         assert provider.ask("POST", "/v1/query", {"after": after}).status == status
@@ -223,7 +223,7 @@ def test_known_good_entries_keep_to_the_sites(provider: Provider) -> None:
         (SERVER, None),
         ("0.0.0.0/0", None),
         ("203.0.113.1", "198.51.100.1"),
-        ("10.77.9.9@south", None),
+        ("10.76.9.9@south", None),
         ("10.1.9.9", None),
     ):
         for verb in ("add", "remove"):
@@ -231,7 +231,7 @@ def test_known_good_entries_keep_to_the_sites(provider: Provider) -> None:
     north.add_known_good("10.1.9.9@north")
     north.add_known_good("192.0.2.200", peer="::/0@north")
     assert {it["host"] for it in north.known_good()} == {"10.1.9.9@north", "192.0.2.200"}
-    assert [it["host"] for it in provider.client(provider.south).known_good()] == ["10.77.9.9@south"]
+    assert [it["host"] for it in provider.client(provider.south).known_good()] == ["10.76.9.9@south"]
 
 
 def test_a_site_excuses_no_traffic_of_another(secured: Secured) -> None:
@@ -292,7 +292,7 @@ def test_anothers_address_is_seen_however_a_note_spells_it(provider: Provider) -
         "({}).",
     )
     own = [form.format(it) for form in forms for it in (OWN_SCANNER, "198.51.100.1", "2001:db8::1")]
-    others = [form.format(it) for form in forms for it in ("10.77.0.5@south", "203.0.113.1", "fd00::1@south")]
+    others = [form.format(it) for form in forms for it in ("10.76.0.5@south", "203.0.113.1", "fd00::1@south")]
     for note in (*others, "203.0.113.1.443", "203.0.113[.]1", "203.0.113.1-9", " ".join(own)):
         admin.triage(finding, note=note)
     notes = [it["text"] for it in north.finding(finding)["notes"]]
@@ -304,7 +304,7 @@ def test_a_known_good_entry_shows_no_words_of_another_site(provider: Provider) -
     admin.replace_networks(f"{TABLE}198.18.0.0/24,,south,\n")
     provider.client(provider.south).add_known_good("198.18.0.1", reason="South's payroll")
     admin.replace_networks(f"{TABLE}198.18.0.0/24,,north,\n")
-    admin.add_known_good("198.18.0.2", reason="Like 10.77.0.5@south")
+    admin.add_known_good("198.18.0.2", reason="Like 10.76.0.5@south")
     admin.add_known_good("198.18.0.3", reason="A monitor")
     entries = [(it["author"], it["reason"]) for it in north.known_good() if it["host"].startswith("198.18.")]
     admin.replace_networks(TABLE)
@@ -326,7 +326,7 @@ def test_alerts_and_the_console_keep_to_the_sites(
     browser.wait_for(".tabs button", "All4")
     for page, selector, text in (
         (f"findings/{provider.ids['192.0.2.5']}", ".objection", "Others share this finding"),
-        (f"findings/{provider.ids['10.77.0.9@south']}", "h2", "Its largest cells"),
+        (f"findings/{provider.ids['10.76.0.9@south']}", "h2", "Its largest cells"),
         (f"lookup/{SERVER}", ".by-src tbody", "10.1.0.5@north"),
         ("campaigns", "tbody", SERVER),
         ("nodes", "#sensors tbody", "north"),
@@ -446,10 +446,10 @@ def test_events_and_large_findings_keep_to_the_sites(secured: Secured) -> None:
         assert not OF_OTHERS.search(json.dumps(events))
         return [(it["type"], it.get("new", it["finding"])["src"]) for it in events]
 
-    send(calls("10.77.0.1"), "?site=south")
+    send(calls("10.76.0.1"), "?site=south")
     assert told() == []
     send(calls("10.1.0.1"), "?site=north")
-    send(calls("10.77.0.2"), "?site=south")
+    send(calls("10.76.0.2"), "?site=south")
     assert told() == [("grew", ["10.1.0.1@north"])]
     admin.add_known_good("10.1.0.1@north")
     eventually("the beacon to be south's alone", lambda: not north.findings())
@@ -509,7 +509,7 @@ def upgraded(tmp_path: Path) -> Iterator[Cluster]:
     flags = ("--credentials", keys, "--rank", 2, "--threads", 1)
     with closing(Cluster(PREVIOUS, tmp_path / "cluster", 1, flags, transport_for(keys, "admin"))) as cluster:
         cluster.up()
-        for site, source in (("north", "10.1.0.1"), ("south", "10.77.0.1")):
+        for site, source in (("north", "10.1.0.1"), ("south", "10.76.0.1")):
             (log := tmp_path / f"{site}.csv").write_text(f"{HEADER}\n{port_scan(source, '10.0.0.2', 10)}")
             command = ("ingest", *access(cluster, keys, "ingest"), "--site", site, log)
             subprocess.run([PREVIOUS, *map(str, command)], check=True)

@@ -139,7 +139,7 @@ def test_a_sweeps_victims_are_its_targets(browser: Browser, start_cluster: Start
     rows = []
     for source in ("198.51.100.1", "198.51.100.2"):
         rows += [f"{source},{host},445,{START},1\n" for host in targets]
-        rows += [f"{source},{host},445,{START},900\n" for host in (server, "10.77.0.1")]
+        rows += [f"{source},{host},445,{START},900\n" for host in (server, "10.76.0.1")]
         rows += [f"{source},172.16.0.1,445,{START - 86400},30\n"]
     cluster = loaded(start_cluster, "".join(rows))
     findings = eventually("both sweeps", lambda: it if len(it := listed(cluster, "")) == 2 else None)
