@@ -77,6 +77,7 @@ The first two took three refreshes on 32 threads from 17.2, 7.8 and 11.7 s of pr
 | Busy cores | 4.3 | 4.7 | |
 
 The second build also had other changes to the pace and the rounds.
+In `fit_study` on five cores they did help. Five threads took an inventory from 0.47 s to 0.22, where the old build had 0.60 and 0.64. A lift fell from 0.98 s to 0.41, about as it had before.
 
 ## A wrong fit, and a wrong guess about it
 
@@ -106,7 +107,7 @@ All seeds were new. The first row ran before the changes for threads.
 | The same, nonnegative, seeds 930201 to 930204 | 50 | NumPy | 0.9976 |
 | `bench/pinned_fit.py`, standard, over 2M cells | 5 | `verify` with 25 sweeps, and random starts for one | 0.997 |
 | A 24-hour window of the standard stream at 3.5M cells, with 15 of its expiries by subtraction | 10 | The seeded refit, and 10 sweeps | 0.997 |
-| The same of `drift`, which is too poor a fit for that | 9 | The same | 0.993 |
+| The same of `drift`, which is too poor a fit for that | 10 | The same | 0.993 |
 
 In the fourth row all measured rows were within 10%, and the reported fit within 0.0009.
 
