@@ -34,3 +34,21 @@ The build was 32f204d9, on 100 machines of 2 virtual cores and 8 GB, with TLS. E
 ## The second question
 
 Since then the pace counts refused batches as a backlog, a version has one stripe, which goes by hubs, and a refresh makes few passes. **Can the same rig now be loaded, how fast, and how fresh is a feed on it?**
+
+It could be loaded, and then it collapsed, so there is no figure for a feed. The build was eee1b32e, and the run took 29 core-hours. The hosts took 20 to 50% of the first machine's time.
+
+| Time, s | What happened |
+|---|---|
+| 0 to 85 | One batch began the first round. Its refresh took 60 s, and 2,000 batches were refused |
+| 85 to 120 | 157M entries, at 5M a second and 115 bytes an entry between nodes |
+| 122 | The team ended for a lost message, though no node had failed. Links that were only congested had been taken for lossy |
+| 170 to 215 | A save of 1 GB, at 540M entries. The leader refused batches at 445 MB of its 760. Four healthy nodes were left out, and then the leader |
+| 230 to 330 | All 32,025 tiles were being rebuilt, from that save and 1.9 GB of log. The nodes sent over 250 GB, failed 88,000 dials and lost two leaders. We ended the run |
+
+| Phase of the load | Runs | Half done, ms | 90% | The last | Waiting for other nodes | Own work of the busiest and the median node, ms |
+|---|---|---|---|---|---|---|
+| Delivery | 30 | 1,239 | 1,325 | 2,023 | 93% | 1,040 and 4 |
+| Apply | 30 | 32 | 140 | 922 | 0% | 388 and 28 |
+| A save | 1 | 43,667 | 43,905 | 44,741 | 99% | 7,161 and 183. The root |
+
+So on machines with no slack, two things turn slowness into a collapse: congestion is taken for a fault, and a recovery reads a hundred times what it needs.

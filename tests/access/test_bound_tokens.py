@@ -38,7 +38,7 @@ TABLE = """network,name,site,tags
 SERVER = "192.0.2.66"
 OWN_SCANNER = "10.1.0.1@north"
 # Nothing of north's looks like these. 172.31/16 is the operator's own network, which is of no site.
-OF_OTHERS = re.compile(r"(?i)south|203\.0\.113\.|10\.77\.|172\.31\.|192\.0\.2\.77")
+OF_OTHERS = re.compile(r"(?i)south|203\.0\.113\.|10\.76\.|172\.31\.|192\.0\.2\.77")
 NARROWED = {
     *(f"GET /v1/{it}" for it in ("cluster", "whoami", "sensors", "cursors", "producers", "producers/{producer}")),
     *(f"GET /v1/{it}" for it in ("versions/{version}", "versions/{version}/findings", "findings", "findings/{id}")),
