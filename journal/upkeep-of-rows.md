@@ -41,7 +41,24 @@ A row has 10 nonzeros of 32. A quick round keeps 4 to 12% of its cells, more as 
 | A quick round's sums use the sweeps' kernel, and its own is gone | 16.6 | 12.5 | At 45M cells |
 | No solve of the hosts after a refresh, unless a sample calls for it. [Sweeps now end with them](search-on-a-core.md) | 2,090 | 1,820 | Full refreshes of `many-campaigns` at 5M cells. On `drift`, 13,450 and 11,810 |
 | A refresh keeps what flushes have learnt of the stream, so the next is not hastened | 3,020 | 1,780 | Flushes of `drift`, in the same pair of runs |
-| Rows are encoded in one walk and on all threads, and counted from a sample a quarter as large | | | Not timed apart |
+| Rows are encoded in one walk, on all threads | 31 | 26 | On the node below. The walk waits for memory, which we had not expected |
+| Rows are counted from a sample a quarter as large | 7.7 | 1.2 | The same |
+
+On a node, the build before all this and the one after it ran side by side, once, on three busy cores each. The later one also has [cheaper refreshes](search-on-a-core.md), to which most of the gain in missed changes and in solving the hosts is owed.
+
+    python3 bench/stages.py record FOLDER PROGRAM --window 100M --timed-hours 3 --rate 450k --nodes 1 --threads 3 --seed 4477
+
+| | Before | After |
+|---|---|---|
+| Flushes, and joining them | 374 | 284 |
+| Quick rounds | 217 | 170 |
+| Staging and the model's log | 64 | 53 |
+| The changes that a refresh missed | 131 | 57 |
+| Solving and checking the hosts | 209 | 25 |
+| All | 995 | 589 |
+
+**An earlier pair, an hour apart, showed no gain:** flushes took 223 and 240, and quick rounds 91 and 138. The machine's load moves one build by that much, so only the side-by-side figures compare. The later run also solved the hosts once.
+In a third run one flush of 19 read a bin again. There the second expiry by subtraction in a row left 9% of the destinations and 1.3% of the sources over 6% off, until the next flush's sample had them solved.
 
 **Calm.** Each reading waits until the calm has lasted three times as long as at the last one. A reading that corrects rows ends the calm, and so does a step that changes a component's product with the changes by a tenth.
 That product is in the books already, and it is just what the other modes' sums have missed. On the standard stream the destinations' step changed it by 0.1% at most, and the sources' by 6%. Under a scan of `classic` it was 50 to 70%.
