@@ -227,6 +227,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Reviews of the tests that changed](review-of-changed-tests.md)
 - [The code against the manuals of what it uses](dependencies.md)
 - [The independent check of release 0.6.0](check-of-the-release.md)
+- [The independent check of release 0.8.0](check-of-0.8.0.md)
 - [A check of the cheaper paths](check-of-cheaper-paths.md)
 - [The independent check of files, history, backups and queries](check-of-files-and-history.md)
 - [The independent check of large tensors and quick recoveries](check-of-large-tensors.md)

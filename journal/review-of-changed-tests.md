@@ -317,3 +317,18 @@ Read by someone who wrote none of these changes.
 | `test_a_known_good_entry_shows_no_words_of_another_site` | Stricter. South's entry for a host that has moved to north was shown without its words, and is now left out. The list is still compared whole |
 | `limits_test` | Yes. Every old file and value is still there. It gains `memory.high` and quotas of both versions |
 | A seed gets 600 s of processor time, and not of the clock | **It was not.** It catches any loop, and the scheduler reports tasks that all wait. But tasks share one thread, and the node's code has real mutexes and `call_once`, as in `Binding`, `CachedFile` and `Layer`. If a task were suspended inside one, the next would sleep for ever, and the run would hang and name no seed. We know of no such place, but only comments forbid one. `simulate` now also ends a seed that has used under 10 ms in two minutes. Two seeds that a preloaded library made lock a mutex twice used 0.2 s together, and were ended and named after 240 s |
+
+## The end of protocols 5 and 6
+
+A model that had written none of bc7fe6a5 read its changes to tests. The archives of 0.1.0 to 0.5.0 have 3,181 cells and no test read their findings, so they could not stand in for the builds that went.
+
+| Deleted or changed | Coverage |
+|---|---|
+| The waits of sites, cursors, a follower and a shorter window for level 6; a founder at level 5; `may_drop`; writing format 5; `reduce` | Their subjects are gone. A log that rotates while the cluster is away has a test of its own. |
+| `test_findings_go_on_through_an_upgrade_and_then_have_events`, `test_an_upgrade_seals_old_hours_with_no_further_batch` | **Lost, and now back** for a cluster that is stopped, which is the only way left. `released/unsealed/protocol-5.tar.xz` has 600 findings, a pinned list, a known-good entry and an unsealed hour of 1.6 million cells. The test wants the same lists, one event for each finding, sealing with no batch, and all of it again after a crash. The last `tidecp_level5` wrote it, and not the real 0.5.0. |
+| `test_pins_from_before_an_upgrade_outlast_a_restart` | **Weaker.** Pins of 0.7.0 are already stored whole, so it no longer has 25 large ones to convert. The new archive has one, and only its findings are read. |
+| `test_a_tensor_from_before_the_upgrade_keeps_its_positions` | **Weaker.** No generic tensor passes through format 5 any more, whose reader has a line for the kind of positions. Run once by hand from `tidecp_level5` with all nodes stopped, it passed. No archive has such a tensor. |
+| The case `level6` of `test_a_copy_from_before_the_upgrade_stays_live…` | **Lost for the backup's part.** That a converted cluster stays live is checked only by the test with the real 0.7.0 at protocol 6, since the archives open as trials. |
+| `test_an_idle_follower_knows_its_cluster_after_changes…` | Weaker, by design: level 7 counts the changes of members that level 6 did not. A follower that outlives the conversion of such a cluster has no test. |
+| `InheritsTheFindingsOfFormat5WithTheirIds`, and `survey_of` in `state_test.cc` | As strict for what is read. Their old updates are now written by hand, so only the new archive has updates that a program made. |
+| `AnOldLedgerIsConvertedWhole…`, `AClusterAtLevel7IsNotConverted` | New. No test killed a node at the conversion, so [the check](check-of-0.8.0.md) did. |

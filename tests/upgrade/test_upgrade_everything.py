@@ -95,7 +95,7 @@ def test_the_backup_restores_everything(stored: Json, start_cluster: StartCluste
 def test_folders_of_protocol_5_keep_their_findings_and_seal_their_old_hour(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    """released/make_unsealed.py made the archive. No batch is sent."""
+    """released/make_unsealed.py made the archive. The hour is sealed with no further batch."""
     with tarfile.open(RELEASED / "unsealed" / "protocol-5.tar.xz") as packed:
         packed.extractall(tmp_path / "cluster-0")
     held = json.loads((tmp_path / "cluster-0" / "held.json").read_text())
@@ -125,3 +125,7 @@ def test_folders_of_protocol_5_keep_their_findings_and_seal_their_old_hour(
     kill(cluster.nodes)
     start(cluster.nodes)
     check(version)
+
+    # A cell that was looked for in the wrong tile would be counted twice.
+    reply = put(cluster, "late/0", block(range(0, 11_200, 100), hour(0)))
+    assert latest(cluster, reply.json()["version"])["nonzeros"] == held["latest"]["nonzeros"]

@@ -1,0 +1,57 @@
+# The independent check of release 0.8.0
+
+A model that wrote none of the code recorded clients while real nodes failed under load, and judged the records. It was aimed at the redesigns of the last day:
+gathered stripes, shared barriers, the new pace, kept slices, rounds in parts, calm open bins, and `Convert`. All nodes shared three cores with other work, so no time was judged.
+
+## The promises
+
+They come from the brief and [Guarantees](../docs/guarantees.md). The recorder is a script outside the repository, which shares no code with `tests/promises`.
+
+| Promise | The check |
+|---|---|
+| Acknowledged means included | A version covers a batch exactly if its number is at least the receipt's. A resend gets the same receipt. |
+| Exact coverage | The digest and the number of cells are those of the named batches, worked out from what was sent. Coverage only grows. |
+| `latest` never goes backward | No request gets an older version than any reply that had ended before it began, from any node or route. |
+| Identical factors | Factors, components, rows, findings and patterns are the same bytes from all nodes, and `similar` is for one version. |
+| Within 2% | `verify` during the run and at its end. NumPy works out the true fit of small versions. |
+| Versions stay | No 404 or 410 within 10 s or for a pin, and no 503 from a healthy node while a minority has failed. |
+| Backpressure | A batch that got only 429 is in no version, a stored one never gets it, and each refusal has a cause. |
+| True staleness | Each reply's header against the time of the oldest acknowledgement that its version lacks. |
+| History and queries | Sums, pages and cells against what was sent, in open, sealed and filed hours. A filed hour's components never change. |
+| Cursors | Three copies of a collector race, and each batch has one winner. |
+| Events, triage and known-good | One stream of events that only grows. Each confirmed note is there once, and no confirmed change is undone. |
+| `similar` | Its version is current, and both hosts really called each shared destination. |
+
+## What was wrong with the recorder
+
+- **Triage.** It let findings of one source share a status, and did not know that `false` can become `new`. Now a status belongs to one finding. `false` may become `new` only with the same owner, and only if that finding has had an event since. That does not prove that its targets were new.
+- **Its senders each waited for their acknowledgement**, and the leader has writers gather only in a stream that keeps its rate when held back. So it could hardly reach the new path. It now has a sender that waits for nothing.
+- **Its data was noise**, on which both releases spent up to 55 s in one refresh on these cores. A run had 11 versions, and its faults met few rounds. It now plants dense groups that come and go, with heavy late ones in old hours.
+- **An hour's components differed in both first upgrades.** In the second we printed how: 0.8.0 adds `cancelled`, as the changelog says. An upgrade's run now allows that this field is absent, and nothing else.
+
+## The runs
+
+| Commit | Seed | Run | Batches | Versions | Faults | Result |
+|---|---|---|---|---|---|---|
+| 6803da9b | 8101 | 3 nodes, noise: cuts, old disks and a paused leader, with 25,000 reads of `latest` | 239 | 11 | 5 | Held |
+| 6803da9b | 8102 | Upgrade from the real 0.7.0, in which one node goes back once; noise | 525 | 23 | 5 | Held, but for an hour's components |
+| eee1b32e | 8103 | 3 nodes, bursts, every kind of fault, mostly at the leader | 679 | 238 | 27 | Held |
+| eee1b32e | 8104 | 2.2 million cells, sealed hours, a history and bursts: kills, pauses and restarts of all | 786 | 104 | 21 | Held |
+| eee1b32e | 8105 | The upgrade, with a long history | 371 | 106 | 5 | Held, but for `cancelled` |
+| e6dc76fe | 8106 | 5 nodes and a stream: pauses and cuts of one or two, mostly the leader | 2,701 | 161 | 18 | Held. Its last `verify` got 503, so the 2% was not judged |
+
+## A failure at each step of a gathering
+
+`gathering_test.cc` streams batches at a simulated cluster, and strikes the sender of the leader's word, of the first fragment, of the offer and of the writer's reply. The faults are a power loss, a lost disk and a pause.
+A new batch must then be published within 10 s, gatherings must come back, and all promises are checked at the end. It passed with 8 seeds on 3 and 5 nodes, and with one each on 9, 33 and 70. The suite keeps one on 5.
+
+## Crashes at the conversion
+
+Twenty times, the folders of 0.1.0 or of 0.3.0 to 0.6.0 were resumed on two or three nodes, and one to three were killed within 0.3 s of that, three times in a row. Each came up at protocol 8 with the same batches and digest, and took a new batch.
+The moments were drawn by chance, so we do not know how many kills fell between the record's write and its commit.
+
+## Not checked
+
+- Real power losses, full disks, TLS and lossy links. The soak has them.
+- The 2% on tensors of over a few million cells, where the checks of the fit rest on samples, and against any refit but `verify`'s.
+- Whether a pattern or a score of `similar` is right.
