@@ -26,7 +26,7 @@ They come from the brief and [Guarantees](../docs/guarantees.md). The recorder i
 
 - **Triage.** It let findings of one source share a status, and did not know that `false` can become `new`. Now a status belongs to one finding. `false` may become `new` only with the same owner, and only if that finding has had an event since. That does not prove that its targets were new.
 - **Its senders each waited for their acknowledgement**, and the leader has writers gather only in a stream that keeps its rate when held back. So it could hardly reach the new path. It now has a sender that waits for nothing.
-- **Its data was noise**, on which both releases spent up to 55 s in one refresh on these cores. A run had 11 versions, and its faults met few rounds. It now plants dense groups that come and go, with heavy late ones in old hours.
+- **Its data was noise**, on which both releases kept a version waiting for up to 55 s on these cores. A run had 11 versions, and its faults met few rounds. It now plants dense groups that come and go, with heavy late ones in old hours.
 - **An hour's components differed in both first upgrades.** In the second we printed how: 0.8.0 adds `cancelled`, as the changelog says. An upgrade's run now allows that this field is absent, and nothing else.
 
 ## The runs
@@ -38,7 +38,7 @@ They come from the brief and [Guarantees](../docs/guarantees.md). The recorder i
 | eee1b32e | 8103 | 3 nodes, bursts, every kind of fault, mostly at the leader | 679 | 238 | 27 | Held |
 | eee1b32e | 8104 | 2.2 million cells, sealed hours, a history and bursts: kills, pauses and restarts of all | 786 | 104 | 21 | Held |
 | eee1b32e | 8105 | The upgrade, with a long history | 371 | 106 | 5 | Held, but for `cancelled` |
-| e6dc76fe | 8106 | 5 nodes and a stream: pauses and cuts of one or two, mostly the leader | 2,701 | 161 | 18 | Held. Its last `verify` got 503, so the 2% was not judged |
+| e6dc76fe | 8106 | 5 nodes and a stream: pauses and cuts of one or two, mostly the leader | 2,701 | 161 | 18 | Held. Its last `verify` got 503, "a node failed", as two sidelined nodes got work again, so the 2% was not judged |
 
 ## A failure at each step of a gathering
 

@@ -320,7 +320,7 @@ Read by someone who wrote none of these changes.
 
 ## The end of protocols 5 and 6
 
-A model that had written none of bc7fe6a5 read its changes to tests. The archives of 0.1.0 to 0.5.0 have 3,181 cells and no test read their findings, so they could not stand in for the builds that went.
+A model that had written none of bc7fe6a5 read its changes to tests. The archives of 0.1.0 to 0.5.0 have about 3,000 cells, and no test read their findings, so they could not stand in for the builds that went.
 
 | Deleted or changed | Coverage |
 |---|---|
