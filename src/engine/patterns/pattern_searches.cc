@@ -73,6 +73,7 @@ bool PatternSearches::before_round(const Step& /*step*/) {
     const Shared<patterns::List> list = locked(attempt.env(), [&]() LOCKED {
       const ledger::State& state = attempt.state();
       terms.known_good_digest = state.findings.known_good_stamp(attempt.env().wall_seconds());
+      terms.window_bins = state.retention.bins;
       terms.limits = {window_start, ledger::PatternBook::most_bytes(state)};
       return state.patterns.list;
     });

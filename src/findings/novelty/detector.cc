@@ -198,7 +198,9 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   // An open period is judged against those that have been learnt.
   const size_t to_learn = coming.size() - agenda.open.size();
   if (to_learn == 0 && learnt_.empty()) coming.clear();
-  const auto groups = memories_.prepare(store, learnt_, std::span(coming).first(to_learn),
+  const uint64_t window =
+      terms.window_bins > 0 ? terms.window_bins * terms.bin_seconds / seconds : UINT64_MAX;
+  const auto groups = memories_.prepare(store, learnt_, std::span(coming).first(to_learn), window,
                                         kFibresShare * terms.memory_bytes);
   Search search(*this, team, store, terms, tracker);
   for (size_t i = 0; i < coming.size(); ++i) {

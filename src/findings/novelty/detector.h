@@ -18,6 +18,7 @@ class Detector {
     findings::KnownGood known_good;
     uint64_t known_good_digest = 0;
     uint64_t bin_seconds = 3600;
+    uint64_t window_bins = 0;    // Zero if none expire.
     double memory_bytes = 1e18;  // For this worker.
     Tracker::Limits limits;
   };

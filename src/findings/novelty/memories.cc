@@ -1,17 +1,21 @@
 #include "findings/novelty/memories.h"
 
+#include <numeric>
+
 #include "base/parallel.h"
 #include "findings/novelty/fibres.h"
 
 namespace tidecp::patterns {
 namespace {
 
-constexpr double kRecurringPeriods = 2.5;  // There is room for the cells of so many.
+// There is room for so many fibres that recur for each cell of a period, and of the day.
+constexpr double kRecurringOfPeriod = 1.1;
+constexpr double kRecurringOfDay = 0.05;
 
 // A memory that is too small is made anew from the cells, so one of a growing window gets room for
-// the rest of its first day, up to the second.
+// the rest of the window or of a day, up to the second.
 constexpr double kSpareRoom = 1.15;
-constexpr double kGrowingRoom = 3;
+constexpr double kGrowingRoom = 1.5;
 constexpr size_t kMostExcess = 2;
 constexpr size_t kLeastExcessBytes = 64 << 10;
 
@@ -78,7 +82,8 @@ void Memories::assign(const tensor::CellStore& store) {
 
 std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
                                              std::span<const Period> learnt,
-                                             std::span<const Period> coming, double most_bytes) {
+                                             std::span<const Period> coming,
+                                             uint64_t window_periods, double most_bytes) {
   assign(store);
   const std::vector<tensor::Labels> labels = store.labels();
   learnt = learnt.last(std::min<size_t>(learnt.size(), FibreMemory::kTicks));
@@ -88,11 +93,9 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
                                [&](auto& it) { return cells_in(it, period, labels) > 0; });
   };
   const std::span<const Period> stored(std::ranges::find_if(learnt, is_stored), learnt.end());
+  const auto full = static_cast<double>(std::min<uint64_t>(window_periods, FibreMemory::kTicks));
   const double growth =
-      stored.size() < learnt.size()
-          ? 1
-          : std::clamp(FibreMemory::kTicks / (1e-9 + learnt.size() + coming.size()), 1.0,
-                       kGrowingRoom);
+      std::clamp(full / std::max<size_t>(stored.size() + coming.size(), 1), 1.0, kGrowingRoom);
 
   struct Need {
     double single = 0;
@@ -110,8 +113,9 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
     }
     std::ranges::sort(cells, std::greater());
     cells.resize(FibreMemory::kTicks + 1);
-    for (const double it : cells) needs[i].single += it * groups_[i].single_share;
-    needs[i].recurring = kRecurringPeriods * (cells[0] + cells[1]) / 2;
+    const double of_day = std::reduce(cells.begin(), cells.end());
+    needs[i] = {of_day * groups_[i].single_share,
+                kRecurringOfPeriod * (cells[0] + cells[1]) / 2 + kRecurringOfDay * of_day};
   });
   double slots = 1;
   double bytes = 1;
@@ -134,7 +138,8 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
     if (group.memory) {
       const FibreMemory::Size own = group.memory->size();
       const FibreMemory::Size least = size_for(least_room);
-      const bool is_too_small = own.single < least.single || 2 * own.recurring < least.recurring;
+      const bool is_too_small =
+          own.single < least.single || kMostExcess * own.recurring < least.recurring;
       const bool is_too_large = own.bytes() > kMostExcess * wanted.bytes() + kLeastExcessBytes;
       if (!is_too_small && !is_too_large) return;
     }

@@ -33,7 +33,8 @@ class Memories {
   // Gives each of the store's tiles a memory that has the `learnt` periods, as far as the store
   // still has those, and room for the `coming` ones. All together take `most_bytes` at most.
   std::span<Group> prepare(const tensor::CellStore& store, std::span<const Period> learnt,
-                           std::span<const Period> coming, double most_bytes);
+                           std::span<const Period> coming, uint64_t window_periods,
+                           double most_bytes);
 
   size_t bytes() const;
 

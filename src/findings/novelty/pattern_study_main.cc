@@ -164,7 +164,7 @@ class Study {
   void search(Team& team, const tensor::CellStore& store, Detector& detector, double& seconds) {
     meeting_.arrive_and_wait();
     const std::clock_t start = std::clock();
-    Detector::Result next = detector.search(team, store, listed, {});
+    Detector::Result next = detector.search(team, store, listed, {.window_bins = kDay});
     meeting_.arrive_and_wait();
     if (team.is_root()) {
       seconds += static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;

@@ -42,12 +42,14 @@ void PortShares::learn(std::span<const double> births_by_bucket) {
 
 float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn turn,
                      std::vector<Candidate>& candidates) {
-  const auto found = by_anchor_.find(anchor.digest());
+  const auto key = static_cast<uint32_t>(anchor.digest());
+  const auto found = by_anchor_.find(key);
   Rate rate = found != by_anchor_.end() ? found->second : Rate();
-  const uint32_t idle = turn.tick - std::exchange(rate.last_tick, turn.tick);
+  const uint16_t idle = turn.tick - std::exchange(rate.last_tick, turn.tick);
   rate.burst_ages = idle <= FibreMemory::kTicks ? rate.burst_ages << idle & kDayAges : 0;
   if (rate.burst_ages == 0) rate.burst = 0;
-  if (rate.carried > 0) rate.carried *= std::pow(kCarriedShare, idle);
+  float carried = rate.carried;
+  if (carried > 0) carried *= std::pow(kCarriedShare, static_cast<float>(idle));
 
   const auto count = static_cast<float>(births);
   const float usual = std::max({rate.mean, prior, kLeastExpected});
@@ -56,11 +58,11 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn tu
   // Chance gives many hosts a few new callers, so only a source's small bursts add up.
   const float least = anchor.source != 0 ? kCarriedSurprise : kBurstSurprise;
   if (surprise >= least) {
-    if (rate.carried + surprise >= kBurstSurprise) {
+    if (carried + surprise >= kBurstSurprise) {
       candidates.push_back({anchor, (count - expected) * narrowness(anchor.kind), expected,
-                            std::max(least, kBurstSurprise - rate.carried), surprise});
+                            std::max(least, kBurstSurprise - carried), surprise});
     }
-    rate.carried = std::min(2 * kBurstSurprise, rate.carried + surprise - kCarriedSurprise / 2);
+    carried = std::min(2 * kBurstSurprise, carried + surprise - kCarriedSurprise / 2);
   } else {
     rate.mean += (count - rate.mean) * (rate.mean > 0 ? kLearningRate : 1);
   }
@@ -68,12 +70,13 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn tu
     rate.burst_ages |= 1;
     rate.burst = std::max(rate.burst, count);
   }
+  rate.carried = static_cast<uint16_t>(carried);
   if (!turn.learns) return expected;
   if (found != by_anchor_.end()) {
     found->second = rate;
   } else if ((rate.burst > 0 || count >= prior + kLeastBirths) &&
              by_anchor_.size() < turn.most_anchors) {
-    by_anchor_.emplace(anchor.digest(), rate);
+    by_anchor_.emplace(key, rate);
   }
   return expected;
 }
@@ -84,7 +87,8 @@ void Rates::forget_idle(uint32_t tick) {
   absl::erase_if(by_anchor_, [&](const auto& it) {
     const Rate& rate = it.second;
     const bool is_chance = rate.burst == 0 && rate.mean < kLeastBirths + 1;
-    return tick - rate.last_tick > (is_chance ? kTicksOfChance : FibreMemory::kTicks);
+    return static_cast<uint16_t>(tick - rate.last_tick) >
+           (is_chance ? kTicksOfChance : FibreMemory::kTicks);
   });
 }
 

@@ -61,18 +61,18 @@ class Rates {
   void forget_idle(uint32_t tick);
   size_t size() const { return by_anchor_.size(); }
 
-  static constexpr size_t kAnchorBytes = 48;  // With a table's spare room.
+  static constexpr size_t kAnchorBytes = 32;  // With a table's spare room.
 
  private:
   struct Rate {
     float mean = 0;
-    float carried = 0;        // The surprise of recent periods that was too little by itself.
     float burst = 0;          // The most births of its bursts in the last day,
     uint32_t burst_ages = 0;  // and a bit for each of those, as of
-    uint32_t last_tick = 0;
+    uint16_t last_tick = 0;
+    uint16_t carried = 0;  // The nats of recent periods that were too few by themselves.
   };
 
-  absl::flat_hash_map<uint64_t, Rate> by_anchor_;
+  absl::flat_hash_map<uint32_t, Rate> by_anchor_;  // By a part of the digest.
 };
 
 }  // namespace tidecp::patterns
