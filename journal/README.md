@@ -190,6 +190,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [A listed scan is held](held-scans.md)
 - [Surveys that follow the change](incremental-surveys.md)
 - [One pass for a full survey](one-pass-surveys.md)
+- [Patterns of what is new](patterns.md)
 - [Why a full survey still reads the window](surveys-and-the-window.md)
 - [Holding 125,000 findings](many-findings.md)
 - [Known-good entries](known-good.md)
