@@ -112,7 +112,8 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
       }
     }
     std::ranges::sort(cells, std::greater());
-    cells.resize(FibreMemory::kTicks + 1);
+    // Expiry may lag, which is no reason to read the window again.
+    cells.resize(static_cast<size_t>(full) + 2);
     const double of_day = std::reduce(cells.begin(), cells.end());
     needs[i] = {of_day * groups_[i].single_share,
                 kRecurringOfPeriod * (cells[0] + cells[1]) / 2 + kRecurringOfDay * of_day};
