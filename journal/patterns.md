@@ -62,7 +62,22 @@ So on those logs patterns add nothing to the rules. Counts of new fibres were no
 
 ## Cost
 
-COST
+All of these ran at a load of 50 to 150 on 32 cores, once each. The target was 150 ns an entry.
+
+| | ns an entry |
+|---|---|
+| `pattern_study 60000000 30 1 1 standard`, the first version | 390 |
+| Fetching the memory's lines 12 fibres ahead, and not 256 at once, with the changes of method above. The join's own share fell from 22% to 7% | 305 |
+| No sort for a sealed hour, and targets kept for the claims. Lost in the noise of a doubled load | 325 |
+| `pattern_study 90000000 5 1 1 standard`, with large hours | 229 |
+| A node, `bench/stages.py` with `--window 30M --nodes 1 --threads 4` | 289 |
+| The same once a lagging expiry no longer rebuilt the memory, which fell from 86 to 18 | 245 |
+
+The surveys took 425 to 461 in the last two runs. Their feed was too fast for four cores, so they say nothing of freshness, and no run compared that with and without patterns.
+
+**Memory was first 5 bytes a nonzero** at 100M cells in 8 hours. The tables were sized for a day whatever the window, and every anchor with three births got 48 bytes. Now they follow the window, and an anchor is kept only if it is well above its prior. By the sizes, that leaves 3 bytes and 2 more during a pass at 8 hours, and about 2.6 in all at 24. The heap was not measured again.
+
+The two sets of seeds in the manual differ by builds too: that change of memory landed while the earlier set ran.
 
 ## What stands in the way
 
