@@ -50,6 +50,28 @@ double cells_in(const tensor::Tile& tile, const Period& period,
   return static_cast<double>(cells);
 }
 
+// The slots that a group's fibres fill.
+struct Need {
+  double single = 0;
+  double recurring = 0;
+};
+
+Need need_of(const Memories::Group& group, const tensor::CellStore& store,
+             std::span<const tensor::Labels> labels, std::span<const Period> periods,
+             size_t kept_periods) {
+  std::vector<double> cells(periods.size());
+  for (size_t i = 0; i < periods.size(); ++i) {
+    for (const size_t tile : group.tiles)
+      cells[i] += cells_in(store.tiles()[tile], periods[i], labels);
+  }
+  std::ranges::sort(cells, std::greater());
+  // Expiry may lag, which is no reason to read the window again.
+  cells.resize(kept_periods + 2);
+  const double of_day = std::reduce(cells.begin(), cells.end());
+  return {of_day * group.single_share,
+          kRecurringOfPeriod * (cells[0] + cells[1]) / 2 + kRecurringOfDay * of_day};
+}
+
 void learn(const tensor::Tile& tile, std::span<const tensor::Labels> labels, const Period& period,
            FibreMemory& memory) {
   read_fibres(tile, labels, period.times(), [&](std::span<const Fibre> fibres) {
@@ -97,26 +119,11 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
   const double growth =
       std::clamp(full / std::max<size_t>(stored.size() + coming.size(), 1), 1.0, kGrowingRoom);
 
-  struct Need {
-    double single = 0;
-    double recurring = 0;
-  };
+  std::vector<Period> periods(learnt.begin(), learnt.end());
+  periods.insert(periods.end(), coming.begin(), coming.end());
   std::vector<Need> needs(groups_.size());
   parallel_for(groups_.size(), [&](size_t i, int /*slot*/) {
-    std::vector<double> cells;
-    for (const std::span periods : {learnt, coming}) {
-      for (const Period& period : periods) {
-        double& sum = cells.emplace_back();
-        for (const size_t tile : groups_[i].tiles)
-          sum += cells_in(store.tiles()[tile], period, labels);
-      }
-    }
-    std::ranges::sort(cells, std::greater());
-    // Expiry may lag, which is no reason to read the window again.
-    cells.resize(static_cast<size_t>(full) + 2);
-    const double of_day = std::reduce(cells.begin(), cells.end());
-    needs[i] = {of_day * groups_[i].single_share,
-                kRecurringOfPeriod * (cells[0] + cells[1]) / 2 + kRecurringOfDay * of_day};
+    needs[i] = need_of(groups_[i], store, labels, periods, static_cast<size_t>(full));
   });
   double slots = 1;
   double bytes = 1;
