@@ -42,6 +42,23 @@ These were not measured alone:
 - A reply's list of machines is kept, where each request hashed every member's address under the lock.
 - A leader no longer counts a quorum for a commit or a beat that is settled. That was 17% of an idle leader of 1,000.
 
+## On nine real nodes
+
+Two runs of each build in turn, on four cores of a machine with a load of 50 to 70. The newer (c4b2007f and bc24fb76) also has some changes to the pace and the surveys. The rate is low, so that fixed costs show.
+
+    tidecp bench --server PROGRAM --nodes 9 --threads 1 --preload 5M --hours 4 --rate 20k --batch-entries 400 --seconds 22 --readers 400
+
+| | Before | After |
+|---|---|---|
+| Busy cores, without background work | 1.66, 1.43 | 1.10, 1.03 |
+| With it | 2.21, 1.86 | 1.77, 1.64 |
+| Wake-ups a second | 12,900, 13,100 | 10,600, 8,600 |
+| Freshness p99, s | 2.46, 1.76 | 1.24, 1.13 |
+| Acknowledgements' p50, s | 0.49, 0.45 | 0.49, 0.46 |
+| Reads' p50 and p99, ms | 8 and 37, 8 and 32 | **12** and 32, **13** and 33 |
+
+At rank 8, 50,000 entries/s and 8M entries, refreshes took two thirds of the time and held the versions. One pair there had a p99 of 4.8 s before and 8.9 s after. We did not trace that, or repeat it.
+
 ## Gathering
 
 [An earlier study](socket-to-store.md#wake-ups) rejected one stripe a version, since a stripe that missed its admission would cost its batches a whole interval. So the admission waits for it.
