@@ -76,7 +76,7 @@ We expected acknowledgements to stay the same. The slowest fell, since no batch 
 
 ## After the rehearsal on 1,000 nodes
 
-None of this has run at that size yet. See [the rehearsal](rehearsal-on-1000-nodes.md).
+These followed [its first run](rehearsal-on-1000-nodes.md). In the second, stripes carried 5M entries/s, but a recovery still sent 250 GB, so the yield below is not enough.
 
 - Fragments of over 4 KiB went directly, and so did all for 10 s after a slow write. That opened a thousand connections each way, which made the next write slow. The writer closed the callers' unfinished handshakes to make room, which they logged as "stream truncated". Stripes now go by hubs at any size, by relays after a slow write, and directly only if relays found no majority.
 - A batch that the cluster's overload would refuse now waits, and is refused, where it arrives.
@@ -95,6 +95,8 @@ These changes moved `Links.AWideClusterFindsLossyLinksThatItDoesNotSample` from 
 | **Only the last,** and not while the peer's machine is deaf | 2.6 | 6.6 | 8.6 |
 
 We had guessed that teams' messages were what stuck. But resends counted only once the link had answered a probe again, so that a partition is not taken for loss. The worst links were therefore the last to get a way round. Without the test for deafness, a link that was cut one way counted as lossy, and its node was barred.
+
+**A congested link looks the same.** The second run on 1,000 nodes had this rule and saturated machines, and took 3,600 detours. We do not know how many the rule added.
 
 ## A race that the new timing showed
 
