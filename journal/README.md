@@ -24,7 +24,6 @@ Each page has one decision: the problem, every option with its numbers, and what
 
 - [The search on a core](search-on-a-core.md)
 - [Checks on cores](checks-on-cores.md)
-- [A refresh in few passes](few-passes.md)
 - [The search, where there is no gap in rank](search.md)
 - [Refreshes](refresh.md)
 - [Why random starts won, and one move in their place](escapes.md)
@@ -37,12 +36,11 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [An independent nonnegative refit](nonnegative-refit.md)
 - [Studies of the fit, up to release 0.5.0](fit-studies.md)
 - [The core](core.md)
+- [A refresh in few passes](few-passes.md)
 
 ## The gate and the pace
 
 - [Checks beside refreshes, and one owner of the pace](pace.md)
-- [Probes beside a long look](probes-beside-looks.md)
-- [Knowing a load when it is refused, slow or interrupted](knowing-a-load.md)
 - [The gate](gate.md)
 - [The gate's bound](gate-bound.md)
 - [What the gate costs](gate-cost.md)
@@ -51,12 +49,13 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Versions come as seldom as freshness allows](pacing.md)
 - [Loading billions of entries](bulk-load.md)
 - [What a small batch sets off](batch-traffic.md)
+- [Knowing a load when it is refused, slow or interrupted](knowing-a-load.md)
+- [Probes beside a long look](probes-beside-looks.md)
 
 ## Rounds and rows
 
 - [Rounds and the cache](rounds-and-cache.md)
 - [Cheaper rounds and flushes](cheaper-rounds.md)
-- [What rounds and flushes still cost](upkeep-of-rows.md)
 - [The hops of a calm round](calm-rounds.md)
 - [Changes that wait](waiting-changes.md)
 - [Rows that keep up: open sums](open-sums.md)
@@ -66,6 +65,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Rows and versions](versions.md)
 - [How a pin is kept](keeping-pins.md)
 - [Reading rows: what they mean, and how fast](reading-rows.md)
+- [What rounds and flushes still cost, and what caps a large node](upkeep-of-rows.md)
 
 ## Cells and files
 
@@ -94,10 +94,10 @@ Each page has one decision: the problem, every option with its numbers, and what
 ## Memory and disk
 
 - [A node's memory in a large cluster](memory.md)
-- [The memory of a load](memory-of-a-load.md)
 - [Refusing before the memory limit](memory-limit.md)
 - [Prices, budgets and spilling](memory-budgets.md)
 - [Sixteen bytes of disk, and when to save](disk.md)
+- [The memory of a load](memory-of-a-load.md)
 
 ## Retention and the history
 
@@ -130,12 +130,12 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Recovering only what a round needs](arrears.md)
 - [A recovery that does not depend on what is stored](recovery-at-any-size.md)
 - [Noticing silence in a second](pulses.md)
-- [Nodes that leave and return](false-alarms.md)
 - [When a slow node is worth losing](slow-nodes.md)
 - [Judging a node by the work that it finishes](half-broken.md)
 - [Stopping a node on purpose](planned-stops.md)
 - [Writing through a long outage](long-outages.md)
 - [Bad links, overload and a slow node](under-stress.md)
+- [Nodes that leave and return](false-alarms.md)
 
 ## Backups and upgrades
 
@@ -157,8 +157,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Having the compiler check the node's lock](node-lock.md)
 - [HTTP: an event loop, and threads only while a handler runs](http.md)
 - [Readers](readers.md)
-- [The fixed costs of a cluster](fixed-costs.md)
 - [Exports, deep lists of labels, and Python's addresses](client-speed.md)
+- [The fixed costs of a cluster](fixed-costs.md)
 
 ## Counting each row once
 
@@ -190,17 +190,17 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [A listed scan is held](held-scans.md)
 - [Surveys that follow the change](incremental-surveys.md)
 - [One pass for a full survey](one-pass-surveys.md)
-- [Patterns of what is new](patterns.md)
-- [Why a full survey still reads the window](surveys-and-the-window.md)
 - [Holding 125,000 findings](many-findings.md)
 - [Known-good entries](known-good.md)
 - [A status, an owner and notes for each finding](triage.md)
 - [Events](events.md)
 - [Forwarding events](forwarding.md)
 - [Decompositions and campaigns](campaigns.md)
-- [Hosts that behave like a given one](similar-hosts.md)
-- [Attacks with no rule, for the generator](attacks-with-no-rule.md)
 - [Campaigns are found by targets](campaigns-by-targets.md)
+- [Patterns of what is new](patterns.md)
+- [Attacks with no rule, for the generator](attacks-with-no-rule.md)
+- [Hosts that behave like a given one](similar-hosts.md)
+- [Why a full survey still reads the window](surveys-and-the-window.md)
 
 ## Sites, access and the console
 
@@ -209,12 +209,12 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [The table of networks](networks.md)
 - [A token for each person, and a log of what they did](named-tokens.md)
 - [Tokens that are bound to sites](bound-tokens.md)
-- [Sign-in through an identity provider](sign-in.md)
-- [Certificates, SIGHUP and other people's servers](reloading.md)
 - [The console with its certificate checked, and in Firefox](console-in-browsers.md)
 - [Staleness in the console](console-staleness.md)
 - [Arguments that were ignored](arguments.md)
 - [Errors have codes, and refusals have causes](error-codes.md)
+- [Sign-in through an identity provider](sign-in.md)
+- [Certificates, SIGHUP and other people's servers](reloading.md)
 
 ## Tests and checks
 
@@ -228,7 +228,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Reviews of the tests that changed](review-of-changed-tests.md)
 - [The code against the manuals of what it uses](dependencies.md)
 - [The independent check of release 0.6.0](check-of-the-release.md)
-- [The independent check of release 0.8.0](check-of-0.8.0.md)
 - [A check of the cheaper paths](check-of-cheaper-paths.md)
 - [The independent check of files, history, backups and queries](check-of-files-and-history.md)
 - [The independent check of large tensors and quick recoveries](check-of-large-tensors.md)
+- [The independent check of release 0.8.0](check-of-0.8.0.md)

@@ -65,22 +65,21 @@ def test_disabled_unit_test(program: str, name: str) -> None:
 
 
 def bench(script: str, *arguments: object) -> str:
-    command = [sys.executable, f"bench/{script}", *map(str, arguments)]
-    environment = os.environ | {"PYTHONPATH": "tests"}
-    return subprocess.run(command, cwd=ROOT, env=environment, stdout=subprocess.PIPE, text=True, check=True).stdout
+    command = ["./dev", "bench", script, *map(str, arguments)]
+    return subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
 @pytest.mark.usefixtures("at_scale")
 def test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros() -> None:
     load = ("--entries", 2_900_000_000, "--nodes", 1, "--threads", 7, "--rate", 2_500_000)
-    text = bench("findings_accuracy.py", "--seeds", 333, 334, *load)
+    text = bench("findings_accuracy", "--seeds", 333, 334, *load)
     assert float(re.findall(r"worst ([\d.]+) s", text)[0]) <= 60, text
 
 
 @pytest.mark.usefixtures("at_scale")
 def test_the_loss_of_a_zone_holds_up_versions_for_15_seconds_at_most() -> None:
     load = ("--nodes", 9, "--threads", 3, "--preload", 4_500_000_000, "--hour-entries", 560_000_000, "--seconds", 120)
-    text = bench("failover.py", "--server", TIDECP, *load, "--rate", 1_500_000, "--zones", "kill:zone")
+    text = bench("failover", "--server", TIDECP, *load, "--rate", 1_500_000, "--zones", "kill:zone")
     assert float(re.findall(r"worst freshness ([\d.]+) s", text)[0]) <= 15, text
 
 
@@ -88,7 +87,7 @@ def test_the_loss_of_a_zone_holds_up_versions_for_15_seconds_at_most() -> None:
 def test_a_restart_of_all_nodes_takes_little_longer_for_a_day_than_for_three_hours() -> None:
     def seconds(hours: int) -> float:
         load = ("--entries", 100_000_000 * hours, "--hours", hours)
-        text = bench("restart_times.py", TIDECP, "--nodes", 1, "--threads", 4, "--repeats", 1, *load)
+        text = bench("restart_times", TIDECP, "--nodes", 1, "--threads", 4, "--repeats", 1, *load)
         return float(re.findall(r"all restart: a fresh version after ([\d.]+) s", text)[0])
 
     assert seconds(24) <= 2 * seconds(3)
@@ -96,7 +95,7 @@ def test_a_restart_of_all_nodes_takes_little_longer_for_a_day_than_for_three_hou
 
 @pytest.mark.usefixtures("at_scale")
 def test_the_disks_never_hold_over_16_bytes_a_cell() -> None:
-    text = bench("disk.py", TIDECP, "--entries", 360_000_000)
+    text = bench("disk", TIDECP, "--entries", 360_000_000)
     assert max(map(float, re.findall(r"peak: ([\d.]+) bytes", text))) <= 16, text
 
 

@@ -5,7 +5,6 @@ import json
 import os
 import re
 import subprocess
-import sys
 
 import numpy as np
 import pytest
@@ -151,5 +150,7 @@ def test_a_tensor_of_rank_one_is_fitted_at_any_scale(start_cluster: StartCluster
 def test_a_large_nonnegative_scene_of_near_ties(pytestconfig: pytest.Config) -> None:
     if not pytestconfig.getoption("issues_at_scale"):
         pytest.skip("give --issues-at-scale")
-    study = ROOT / "bench" / "large_fit.py"
-    assert subprocess.call([sys.executable, study, "--factors", "nonnegative", "--seeds", "618", "88020"]) == 0
+    assert (
+        subprocess.call([ROOT / "dev", "bench", "large_fit", "--factors", "nonnegative", "--seeds", "618", "88020"])
+        == 0
+    )
