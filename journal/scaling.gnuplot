@@ -1,6 +1,6 @@
 # Draws journal/scaling.png from the table "From 16 to 1,000 nodes" in journal/figures-of-0.3.0.md:
 #
-#     gnuplot bench/scaling.gnuplot
+#     gnuplot journal/scaling.gnuplot
 
 # The run with 31 billion nonzeros is of another size and age than the rest, so no line joins it.
 rows(test) = "< awk -F'|' '$2 ~ /^ [0-9,]+ $/ && $3 + 0 " . test . \

@@ -1,4 +1,4 @@
-"""Many clients and slow ones, at a real node. bench/connections.py measures what they cost."""
+"""Many clients and slow ones, at a real node. bench/speed/connections.py measures what they cost."""
 
 import contextlib
 import resource
