@@ -98,9 +98,9 @@ struct RowUpkeep {
   double unchecked = 0;     // The energy that has changed since the hosts were last checked.
   double unsolved = 0;      // The same since the hosts were last solved from all cells.
   double loud_drift = 0;    // How far some column's loud sources have moved against it since then.
-  double calm = 0;          // The energy that has changed since the open sums were seen to miss much,
+  double calm = 0;  // The energy that has changed since the open sums were seen to miss much,
   double calm_when_read = 0;  // and that energy when an open bin was last read again.
-  bool is_suspect = false;  // Many rows may lag, so the next check solves all from their cells.
+  bool is_suspect = false;    // Many rows may lag, so the next check solves all from their cells.
 };
 
 struct OpenSums;

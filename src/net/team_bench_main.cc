@@ -10,8 +10,8 @@
 
 #include "env/os/credentials.h"
 #include "env/os/real_env.h"
-#include "env/os/tls.h"
 #include "env/os/scratch_folder.h"
+#include "env/os/tls.h"
 #include "net/teams.h"
 
 namespace tidecp::net {

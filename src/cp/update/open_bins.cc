@@ -93,13 +93,15 @@ std::vector<Key> wanted_bins(const Model& model) {
 
 std::vector<Key> bins_to_read(const UpdatePolicy& policy, const Model& model, double least_energy) {
   const RowUpkeep& upkeep = model.upkeep;
-  const bool has_waited = upkeep.calm >= policy.calm_back_off * upkeep.calm_when_read ||
+  const bool has_waited =
+      upkeep.calm >= policy.calm_back_off * upkeep.calm_when_read ||
       upkeep.calm >= upkeep.calm_when_read + policy.longest_calm_wait * model.summary.energy;
   return keys_where(model, [&](const OpenBin& bin) {
     const double growth =
         bin.was_off ? policy.restless_growth : policy.calm_growth * model.patience;
-    return bin.is_summed() ? has_waited && bin.energy >= std::max((1 + growth) * bin.read_at, least_energy)
-                           : bin.state == OpenBin::State::kWanted;
+    return bin.is_summed()
+               ? has_waited && bin.energy >= std::max((1 + growth) * bin.read_at, least_energy)
+               : bin.state == OpenBin::State::kWanted;
   });
 }
 

@@ -87,7 +87,9 @@ QuickReader::Parts QuickReader::own_parts(const Shards& rows, std::span<const Op
     for (size_t k = 0; k < cells_.size(); ++k) {
       const Sifted::Cell& cell = cells_[k];
       chosen[count] = k;
-      count += uint32_t{mode == time} | (cell.unsettled >> mode & uint32_t{bin_of[cell.index[time]] == bin.value_or(bins.size())});
+      count += uint32_t{mode == time} |
+               (cell.unsettled >> mode &
+                uint32_t{bin_of[cell.index[time]] == bin.value_or(bins.size())});
     }
     chosen.resize(count);
     // The round adds to the sums of time, so they have a row for every label.

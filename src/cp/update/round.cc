@@ -407,7 +407,9 @@ class Round {
   void book_mode(int mode, Stepped& stepped, const VectorXd& scales) {
     const auto& [move, products, counts, loud, led] = stepped.totals;
     const ArrayXd gains = products.col(1) - products.col(0);
-    is_calm_ &= (gains.abs() <= policy_.most_calm_gain * inner_.array().abs().max(policy_.least_calm_product * unit_)).all();
+    is_calm_ &= (gains.abs() <= policy_.most_calm_gain *
+                                    inner_.array().abs().max(policy_.least_calm_product * unit_))
+                    .all();
     // Differences lose more to rounding, but only they allow for the rows that were left alone.
     inner_ = options_.solves_all_named ? VectorXd(products.col(1))
                                        : inner_ + products.col(1) - products.col(0);
@@ -462,7 +464,7 @@ class Round {
   OpenSums open_;
   std::array<bool, kMaxModes> is_solved_{};
   bool has_reread_ = false;
-  bool is_calm_ = true;  // See RowUpkeep::calm.
+  bool is_calm_ = true;                 // See RowUpkeep::calm.
   std::vector<ArrayXd> drifts_;         // Of each mode that has moved. See loud_drifts().
   ArrayXd led_ = ArrayXd::Zero(rank_);  // See StepTotals::led.
   VectorXd inner_;                      // <changes, each component of the new model>
