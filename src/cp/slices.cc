@@ -124,7 +124,11 @@ Slices Slices::after(const tensor::Cells& changes, const tensor::Cells& cells) c
   const auto has_these_indexes = [&](const tensor::Cells& some) {
     return some.empty() || std::ranges::equal(some.labels(), labels_, &tensor::Labels::agrees_with);
   };
-  if (changes.label_count() > cells.label_count() || !has_these_indexes(changes) ||
+  const auto is_within = [](const auto& sums, const tensor::Labels& labels) {
+    return sums.size() <= labels.size();
+  };
+  if (!std::equal(sums_.begin(), sums_.end(), cells.labels().begin(), is_within) ||
+      changes.label_count() > cells.label_count() || !has_these_indexes(changes) ||
       !has_these_indexes(cells) ||
       nonzeros_ + nonzeros_from(first_bin_, changes) != nonzeros_from(first_bin_, cells))
     return {cells, first_bin_};
