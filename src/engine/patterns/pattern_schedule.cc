@@ -22,6 +22,10 @@ constexpr Duration kPauseBudget = 3s;
 constexpr Duration kMostCharged = 500ms;
 constexpr int kRestsForEachPaid = 2000;
 
+// A search's bytes follow the open hours, so a few entries in a large tensor wait for a long pause.
+constexpr double kFewEntries = 5000;
+constexpr double kSmallShare = 0.001;
+
 }  // namespace
 
 void PatternSchedule::note_round(uint64_t entries) {
@@ -46,7 +50,8 @@ bool PatternSchedule::take_start(const Situation& now) {
   const bool is_due = since_start >= kLongestRest || now.quiet >= kLongPause ||
                       (has_grown && rest >= kLeastRestInGrowth);
   const Duration spent = std::max<Duration>(0s, spent_in_pauses_ - since_start / kRestsForEachPaid);
-  if (!is_due && (now.quiet < kShortPause || spent >= kPauseBudget)) return false;
+  const bool are_few = entries_ > 0 && entries_ < std::min(kFewEntries, kSmallShare * now.nonzeros);
+  if (!is_due && (now.quiet < kShortPause || spent >= kPauseBudget || are_few)) return false;
   is_for_pause_ = !is_due;
   spent_in_pauses_ = spent;
   started_at_ = now.now;

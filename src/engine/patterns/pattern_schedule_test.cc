@@ -34,5 +34,7 @@ TEST(PatternSchedule, AFeedThatEndsIsSearchedAtOnceAndThenNoMore) {
   EXPECT_EQ(starts_of(1, 100), std::vector{101});
 }
 
+TEST(PatternSchedule, AFewEntriesWaitForALongPause) { EXPECT_EQ(starts_of(1, 5), std::vector{50}); }
+
 }  // namespace
 }  // namespace tidecp::engine
