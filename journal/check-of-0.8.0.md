@@ -39,6 +39,10 @@ They come from the brief and [Guarantees](../docs/guarantees.md). The recorder i
 | eee1b32e | 8104 | 2.2 million cells, sealed hours, a history and bursts: kills, pauses and restarts of all | 786 | 104 | 21 | Held |
 | eee1b32e | 8105 | The upgrade, with a long history | 371 | 106 | 5 | Held, but for `cancelled` |
 | e6dc76fe | 8106 | 5 nodes and a stream: pauses and cuts of one or two, mostly the leader | 2,701 | 161 | 18 | Held. Its last `verify` got 503, "a node failed", as two sidelined nodes got work again, so the 2% was not judged |
+| e6dc76fe | 8107 | 1.8 million cells, heavy late groups, expiry, and members that join and leave. No hour was sealed | 786 | 122 | 4 | Held. The worst of 12 refits was 0.998 |
+| e6dc76fe | 8109 | The upgrade with 1.6 million sealed cells and a history, and then lost disks, pauses and kills | 1,576 | 1,193 | 14 | Held |
+
+Seed 8108 was stopped in mid-upgrade with no verdict, since its hours were too small to be sealed. No upgrade's record had a pattern, so that was tried apart: an attack from before the upgrade was listed after it, and so was a later one.
 
 ## A failure at each step of a gathering
 
