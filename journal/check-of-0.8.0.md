@@ -41,8 +41,26 @@ They come from the brief and [Guarantees](../docs/guarantees.md). The recorder i
 | e6dc76fe | 8106 | 5 nodes and a stream: pauses and cuts of one or two, mostly the leader | 2,701 | 161 | 18 | Held. Its last `verify` got 503, "a node failed", as two sidelined nodes got work again, so the 2% was not judged |
 | e6dc76fe | 8107 | 1.8 million cells, heavy late groups, expiry, and members that join and leave. No hour was sealed | 786 | 122 | 4 | Held. The worst of 12 refits was 0.998 |
 | e6dc76fe | 8109 | The upgrade with 1.6 million sealed cells and a history, and then lost disks, pauses and kills | 1,576 | 1,193 | 14 | Held |
+| 8e2f55cc | 8110 | Bursts, members and kills | 928 | 593 | 7 | Void: its bursts had over a million entries, so both large senders rightly got 400 from then on. Every other check held |
+| 8e2f55cc | 8112 | 2.4 million cells, of which few were sealed; bursts and expiry | 1,273 | 64 | 2 | Held, with four refits |
+| 8e2f55cc | 8111 | The soak of `tests/promises`, 9 nodes | | | | **Broke off**, unjudged: [see below](#open-a-starved-root-is-taken-for-slow) |
 
 Seed 8108 was stopped in mid-upgrade with no verdict, since its hours were too small to be sealed. No upgrade's record had a pattern, so that was tried apart: an attack from before the upgrade was listed after it, and so was a later one.
+
+## Open: a starved root is taken for slow
+
+In the soak, four of nine nodes had been killed and started again, and then no version came for 130 s. The soak waits 120 s for all to be up. The tensor had about 70,000 cells, but the machine's load was over 300, and another run shared the three cores.
+That explains much of the wait, but not that the leader barred the team's root twice in it, as one that "keeps all others waiting". Each bar starts the work again, under a new root. All four bars of that run hit the root.
+
+The root's work is left out of that judgement in refreshes, checks and searches for patterns, but not in surveys. Those go on while a version waits for a refresh, in which the others have little to do.
+
+| Try | Result |
+|---|---|
+| Timelines of nine nodes on one core, with no fault | Between waits for others, surveys took the root 5.7 s and two other nodes 1.5 and 1.7 s. A bar needs four times the usual. Rounds, saves and moves of the window were far more even |
+| Seven nodes on one core, with scans and no fault | No bar in 200 s, in 0.7.0 or now. Versions seldom waited |
+| The soak twice side by side, once with surveys as `Work::kMostlyOnRoot` | Both were too starved to get their second version in 120 s. The unchanged one barred its root before any fault, and the other did not |
+
+So surveys are the likely cause, on one pair of runs. That change is not made: no test fails without it, since the simulation gives each stretch of work the same time, and it would hide a root that is really slow for longer.
 
 ## A failure at each step of a gathering
 
@@ -56,6 +74,7 @@ The moments were drawn by chance, so we do not know how many kills fell between 
 
 ## Not checked
 
-- Real power losses, full disks, TLS and lossy links. The soak has them.
+- The 2% while sealed files with kept slices expire or move. Seeds 8104, 8109 and 8112 sealed hours, but had only six refits between them, and we did not record whether those versions had files.
+- Full disks, TLS, lossy links and real power losses, but for the soak.
 - The 2% on tensors of over a few million cells, where the checks of the fit rest on samples, and against any refit but `verify`'s.
 - Whether a pattern or a score of `similar` is right.
