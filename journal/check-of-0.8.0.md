@@ -44,12 +44,13 @@ They come from the brief and [Guarantees](../docs/guarantees.md). The recorder i
 | 8e2f55cc | 8110 | Bursts, members and kills | 928 | 593 | 7 | Void: its bursts had over a million entries, so both large senders rightly got 400 from then on. Every other check held |
 | 8e2f55cc | 8112 | 2.4 million cells, of which few were sealed; bursts and expiry | 1,273 | 64 | 2 | Held, with four refits |
 | 8e2f55cc | 8111 | The soak of `tests/promises`, 9 nodes | | | | **Broke off**, unjudged: [see below](#open-a-starved-root-is-taken-for-slow) |
+| 8e2f55cc | 8113 | The soak on 3 nodes for 240 s, with TLS and loop devices | | | | Held |
 
 Seed 8108 was stopped in mid-upgrade with no verdict, since its hours were too small to be sealed. No upgrade's record had a pattern, so that was tried apart: an attack from before the upgrade was listed after it, and so was a later one.
 
 ## Open: a starved root is taken for slow
 
-In the soak, four of nine nodes had been killed and started again, and then no version came for 130 s. The soak waits 120 s for all to be up. The tensor had about 70,000 cells, but the machine's load was over 300, and another run shared the three cores.
+In the soak, four of nine nodes had been killed and started again, and then no version came for 130 s. The soak waits 120 s for all to be up. The tensor had some tens of thousands of cells, but the machine's load was over 300, and another run shared the three cores.
 That explains much of the wait, but not that the leader barred the team's root twice in it, as one that "keeps all others waiting". Each bar starts the work again, under a new root. All four bars of that run hit the root.
 
 The root's work is left out of that judgement in refreshes, checks and searches for patterns, but not in surveys. Those go on while a version waits for a refresh, in which the others have little to do.
