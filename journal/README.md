@@ -37,6 +37,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Studies of the fit, up to release 0.5.0](fit-studies.md)
 - [The core](core.md)
 - [A refresh in few passes](few-passes.md)
+- [The 2% in 0.8.0](the-two-percent-in-0.8.0.md)
 
 ## The gate and the pace
 
