@@ -12,9 +12,6 @@ constexpr Duration kLongestWork = 2s;
 constexpr Step kLongestCall = 64;  // No call of a team takes so many steps.
 constexpr Step kNoStep = ~Step{0};
 
-// Silence is counted in pings and not in time, so a member that was itself paused blames nobody.
-constexpr int kPingsBeforeSuspicion = 8;
-
 Bytes join_chunks(std::vector<Payload> chunks) {
   if (chunks.size() == 1) return std::move(chunks.front()).release();
   Bytes whole;
@@ -75,7 +72,7 @@ void Mailbox::wait_for_room(const std::vector<Transfer>& transfers) {
     return std::ranges::any_of(transfers, [this](const Transfer& one) { return has_room(one); });
   };
   if (any_room()) return;
-  for (const Transfer& transfer : transfers) box_->awaited[transfer.to] = 0;
+  for (const Transfer& transfer : transfers) box_->awaited[transfer.to] = {};
   watch(kNoStep, kRoomPoll, any_room);
 }
 
@@ -92,9 +89,11 @@ void Mailbox::send_chunks(Step step, std::vector<Transfer>& transfers) {
     }
   });
   throw_if_ended();
+  Router& router = office_.rpc().router();
   for (auto& [transfer, message] : chunks) {
     if (transfer->chunks == 1 && transfer->done()) box_->keep_copy(step, transfer->to, message);
-    office_.rpc().router().send(transfer->to, {lane_}, std::move(message));
+    if (router.detours().helper_for(transfer->to)) box_->detoured.insert(transfer->to);
+    router.send(transfer->to, {lane_}, std::move(message));
   }
 }
 
@@ -103,7 +102,7 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
   env_.locked([&] {
     throw_if_ended();
     for (const size_t seat : seats) {
-      if (!box_->parcels[{step, members_[seat]}].whole) box_->awaited[members_[seat]] = 0;
+      if (!box_->parcels[{step, members_[seat]}].is_whole()) box_->awaited[members_[seat]] = {};
     }
     watch(step, ping_gap(), [this] { return box_->awaited.empty(); });
     if (step >= swept_at_ + 2 * kLongestCall) {
@@ -145,8 +144,8 @@ void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
 }
 
 void Mailbox::ping_awaited() {
-  for (auto& [peer, unanswered] : box_->awaited) {
-    if (++unanswered > kPingsBeforeSuspicion) {
+  for (auto& [peer, wait] : box_->awaited) {
+    if (++wait.unanswered > kPingsBeforeSuspicion) {
       suspect_ = peer;
       return box_->end(fmt::format("node {} is silent", peer));
     }

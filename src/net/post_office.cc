@@ -8,12 +8,18 @@ constexpr size_t kChunkOverheadBytes = 512;
 constexpr size_t kMostCopyBytes = 256 << 10;  // Of a team.
 constexpr size_t kLargestCopyBytes = 16 << 10;
 
-void heard_from(Box& box, NodeId peer, bool joined) {
-  if (joined) box.seen.insert(peer);
-  if (const auto wait = box.awaited.find(peer); wait != box.awaited.end()) wait->second = 0;
-}
-
 }  // namespace
+
+void Parcel::add(const Chunk& chunk, Payload payload) {
+  if (is_whole() || chunk.index < chunks.size()) return;
+  if (chunk.last) count = size_t{chunk.index} + 1;
+  if (chunk.index > chunks.size()) {
+    beyond_gap.emplace(chunk.index, std::move(payload));
+    return;
+  }
+  chunks.push_back(std::move(payload));
+  while (auto next = beyond_gap.extract(chunks.size())) chunks.push_back(std::move(next.mapped()));
+}
 
 void Box::end(std::string cause) {
   if (ended) return;
@@ -37,17 +43,12 @@ PostOffice::PostOffice(Rpc& rpc, size_t most_early_bytes)
   rpc.on_packed<Chunk>(std::bind_front(&PostOffice::store, this));
   rpc.on<Ping>(std::bind_front(&PostOffice::answer, this));
   rpc.on<Alive>([this](NodeId from, const Alive& alive) {
-    if (Box* box = find(alive.team)) heard_from(*box, from, alive.joined);
+    Box* box = find(alive.team);
+    if (box == nullptr) return;
+    if (alive.joined) box->seen.insert(from);
+    if (box->awaited.contains(from)) box->awaited[from].unanswered = 0;
   });
-  rpc.on<Finished>([this](NodeId from, const Finished& finished) {
-    Box* box = find(finished.team);
-    if (box != nullptr && box->awaited_step == finished.step && box->awaited.contains(from)) {
-      if (finished.sent.value && !box->ended) {
-        note_failure({.attempt = finished.team.attempt, .lost_from = from});
-      }
-      box->end(fmt::format("node {} gave up, or a message from it was lost", from));
-    }
-  });
+  rpc.on<Finished>(std::bind_front(&PostOffice::note_finished, this));
 }
 
 std::shared_ptr<Box> PostOffice::join(TeamId team) {
@@ -95,7 +96,7 @@ Box* PostOffice::find(TeamId team) {
   return box == boxes_.end() ? nullptr : box->second.get();
 }
 
-// A chunk that is dropped here, or that follows a gap, is found out like any lost message.
+// A chunk that is dropped here is found out like any lost message.
 void PostOffice::store(NodeId from, const Chunk& chunk, Payload payload) {
   if (chunk.team.attempt < first_attempt_) return;
   Box* box = find(chunk.team);
@@ -107,14 +108,16 @@ void PostOffice::store(NodeId from, const Chunk& chunk, Payload payload) {
     box->early_bytes += bytes;
   }
   if (box->ended) return;
-  heard_from(*box, from, true);
+  box->seen.insert(from);
 
   Parcel& parcel = box->parcels[{chunk.step, from}];
-  if (parcel.whole || chunk.index != parcel.chunks.size()) return;
-  parcel.chunks.push_back(std::move(payload));
-  parcel.whole = chunk.last;
-  if (!parcel.whole || chunk.step != box->awaited_step) return;
-  if (box->awaited.erase(from) > 0 && box->awaited.empty()) box->changed->notify();
+  parcel.add(chunk, std::move(payload));
+  const auto wait = box->awaited.find(from);
+  if (wait == box->awaited.end()) return;
+  wait->second = {};
+  if (!parcel.is_whole() || chunk.step != box->awaited_step) return;
+  box->awaited.erase(wait);
+  if (box->awaited.empty()) box->changed->notify();
 }
 
 void PostOffice::answer(NodeId from, const Ping& ping) {
@@ -133,7 +136,22 @@ void PostOffice::answer(NodeId from, const Ping& ping) {
   }
   const bool finished =
       joined ? box->ended || sent : ping.seen_in_team || ping.team.attempt < first_attempt_;
-  if (finished) rpc_.router().send(from, {ping.lane}, pack(Finished{ping.team, ping.step, {sent}}));
+  if (!finished) return;
+  const bool may_overtake =
+      sent && (box->detoured.contains(from) || rpc_.router().detours().helper_for(from));
+  rpc_.router().send(from, {ping.lane},
+                     pack(Finished{ping.team, ping.step, {sent}, {may_overtake}}));
+}
+
+void PostOffice::note_finished(NodeId from, const Finished& finished) {
+  Box* box = find(finished.team);
+  if (box == nullptr || box->ended || box->awaited_step != finished.step) return;
+  const auto wait = box->awaited.find(from);
+  if (wait == box->awaited.end()) return;
+  if (!finished.sent.value) return box->end(fmt::format("node {} gave up", from));
+  if (finished.may_overtake.value && ++wait->second.overtaken <= kPingsBeforeSuspicion) return;
+  note_failure({.attempt = finished.team.attempt, .lost_from = from});
+  box->end(fmt::format("a message from node {} was lost", from));
 }
 
 }  // namespace tidecp::net

@@ -3,9 +3,10 @@
 // Where the messages of a node's teams arrive. Use everything here under the lock.
 //
 // A team's calls are numbered steps, and in one step a member sends another at most one parcel.
-// Nothing is acknowledged or resent. A member that has waited a while pings the sender, which
-// answers with Alive. If the parcel has left already, the sender also puts Finished behind it on
-// the same lane, so to get Finished first proves that the parcel was lost.
+// Nothing is acknowledged. A member that has waited a while pings the sender, which answers with
+// Alive. If the parcel has left already, the sender also puts Finished behind it on the same lane,
+// so to get Finished first proves that the parcel was lost. But detours change, and then a message
+// may overtake another. There a parcel is waited for as long as a silent member would be.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -18,6 +19,9 @@
 namespace tidecp::net {
 
 using Step = uint64_t;
+
+// Silence is counted in pings and not in time, so a member that was itself paused blames nobody.
+inline constexpr int kPingsBeforeSuspicion = 8;
 
 struct TeamId {
   uint64_t attempt = 0;
@@ -56,12 +60,17 @@ struct Finished {
   static constexpr MessageKind kKind = 11;
   TeamId team;
   Step step;
-  wire::Added<bool> sent;  // It did send its parcel of that step.
+  wire::Added<bool> sent;          // It did send its parcel of that step,
+  wire::Added<bool> may_overtake;  // but perhaps by another way.
 };
 
 struct Parcel {
-  std::vector<Payload> chunks;
-  bool whole = false;
+  void add(const Chunk& chunk, Payload payload);  // In any order. A repeat is ignored.
+  bool is_whole() const { return chunks.size() == count; }
+
+  std::vector<Payload> chunks;  // Up to the first gap.
+  std::map<uint32_t, Payload> beyond_gap;
+  std::optional<size_t> count;
 };
 
 // What one node knows of one team.
@@ -70,6 +79,11 @@ struct Box {
     Step step;
     NodeId to;
     Bytes message;
+  };
+
+  struct Wait {
+    int unanswered = 0;  // Pings.
+    int overtaken = 0;   // So often, Finished has come instead.
   };
 
   // Drops the parcels, and wakes the member. Only the first cause is kept.
@@ -84,9 +98,10 @@ struct Box {
   Step sent_before = 0;  // The member has given the network all that it sends in earlier steps.
   std::deque<Copy> copies;
   size_t copy_bytes = 0;
+  absl::flat_hash_set<NodeId> detoured;  // Some chunk for each of these has gone by a helper.
 
-  // While the member waits: for whom, with the pings that each has left unanswered.
-  absl::btree_map<NodeId, int> awaited;
+  // While the member waits: for whom.
+  absl::btree_map<NodeId, Wait> awaited;
   Step awaited_step = 0;
   std::unique_ptr<Signal> changed;
 };
@@ -113,6 +128,7 @@ class PostOffice {
   Box* find(TeamId team);
   void store(NodeId from, const Chunk& chunk, Payload payload);
   void answer(NodeId from, const Ping& ping);
+  void note_finished(NodeId from, const Finished& finished);
 
   Rpc& rpc_;
   const size_t most_early_bytes_;

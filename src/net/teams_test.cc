@@ -254,6 +254,42 @@ TEST(Teams, ALargeParcelIsPacedOverASlowLink) {
   EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
 }
 
+// Node 0 sends node 1 a parcel by way of node 2, and changes to node 3 after so many of its chunks.
+const std::vector<Outcome>& change_way_in_a_parcel(Cluster& cluster, size_t bytes, int chunks) {
+  Detours& detours = cluster.nodes[0]->rpc.router().detours();
+  detours.bypass({{1, 2}});
+  cluster.members = {0, 1};
+  cluster.world.fabric().set_filter([&detours, chunks](NodeId from, NodeId to, Lane lane,
+                                                       BytesView /*message*/) mutable {
+    if (from == 0 && to == 2 && lane == Lane::kRound && --chunks == 0) detours.bypass({{1, 3}});
+    return true;
+  });
+  Bytes value(bytes, '\0');
+  std::ranges::generate(value, [i = 0]() mutable { return static_cast<char>(i++ % 251); });
+  return cluster.start([value](Env&, PeerTeam& team) {
+    EXPECT_TRUE(team.broadcast(team.is_root() ? value : "") == value);
+  });
+}
+
+TEST(Teams, AParcelThatIsOvertakenOnANewWayIsWaitedFor) {
+  for (const auto& [bytes, chunks] : {std::pair(100, 1), {500'000, 1}, {4'000'000, 2}}) {
+    Cluster cluster(1, 4);
+    cluster.world.fabric().delay(2, 2s, Lane::kRound);
+    const auto& outcomes = change_way_in_a_parcel(cluster, bytes, chunks);
+    cluster.world.run_for(5s);
+    EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded)) << bytes;
+  }
+}
+
+TEST(Teams, AParcelThatIsLostOnTheOldWayStillFailsTheTeam) {
+  Cluster cluster(1, 4);
+  cluster.world.fabric().cut(2, 1);
+  const auto& outcomes = change_way_in_a_parcel(cluster, 4'000'000, 2);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(outcomes[1].failed && !outcomes[1].suspect);
+  EXPECT_EQ(cluster.nodes[1]->teams.failure(1).value().lost_from, 0);
+}
+
 TEST(Teams, ASlowMemberIsWaitedForAndWaitsLeast) {
   Cluster cluster(1, 12);
   const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
