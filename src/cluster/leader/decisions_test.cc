@@ -4,6 +4,7 @@
 
 #include "cluster/leader/occasion.h"
 #include "cluster/leader/own_links.h"
+#include "cluster/leader/setbacks.h"
 
 namespace tidecp::leader {
 namespace {
@@ -30,7 +31,7 @@ struct Scene {
   Reports reports;
   std::map<NodeId, Duration> silences;
   Choice choice{.workers = {0, 1, 2, 3}, .linked_majority = true};
-  const Roll roll{0, state, reports, [this](NodeId node) { return silences[node]; }};
+  Roll roll{0, state, reports, [this](NodeId node) { return silences[node]; }};
 };
 
 template <class Expected>
@@ -68,6 +69,41 @@ TEST(Decisions, WhatBecameOfAWorker) {
        {"another boot is recorded", [](Scene& s) { s.apply(ledger::Boot{1, 7}); }, "unsure lost "},
        {"it is stopping", [](Scene& s) { s.stop(1), s.silences[1] = 1500ms; }, ""}},
       standing);
+}
+
+TEST(Decisions, WhenASparseClusterHasLostAWorkerThatTheLeaderDoesNotHear) {
+  const auto all_silent = [](Scene& s) {
+    for (const NodeId node : {2, 3, 4}) s.silences[node] = 3s;
+    s.reports.erase(0);
+  };
+  expect_all<bool>(
+      {{"its neighbours hear it", [](Scene&) {}, false},
+       {"one of them does not", [](Scene& s) { s.reports[2].silent = {{1}}; }, true},
+       {"they are not heard either", all_silent, true},
+       {"it has lasted twice as long", [](Scene& s) { s.silences[1] = 5s; }, true},
+       {"another boot reports", [](Scene& s) { s.reports[1].boot = 7; }, true}},
+      [](Scene& s) {
+        s.roll.topology.most_connected = 4;
+        s.silences.try_emplace(1, 3s);
+        return s.roll.is_lost(1);
+      });
+}
+
+TEST(Decisions, ASparseClusterBearsABrieflyLateWorkerWhileALoadPutsOffVersions) {
+  Scene scene;
+  scene.roll.topology.most_connected = 4;
+  Suspicion suspicion([](NodeId) { return 0s; });
+  Setbacks setbacks(scene.roll, suspicion);
+  Time now = Time() + 1h;
+  const auto is_barred_after = [&](Duration time, Duration delay) {
+    scene.reports[1].delay = {delay};
+    for (const Time end = now + time; now < end; now += 100ms) setbacks.watch(1min, now);
+    return setbacks.keeps_out(1);
+  };
+  EXPECT_FALSE(is_barred_after(7s, 1s));
+  EXPECT_FALSE(is_barred_after(1s, 0s));
+  EXPECT_FALSE(is_barred_after(7s, 1s));
+  EXPECT_TRUE(is_barred_after(2s, 1s));
 }
 
 TEST(Decisions, WhoMayGo) {

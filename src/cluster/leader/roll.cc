@@ -1,5 +1,9 @@
 #include "cluster/leader/roll.h"
 
+#include <ranges>
+
+#include "net/health/neighbours.h"
+
 namespace tidecp::leader {
 namespace {
 
@@ -7,7 +11,23 @@ bool is_heard(const Roll& roll, NodeId node, Duration within) {
   return node == roll.self || roll.silence(node) < within || roll.is_stalled(node);
 }
 
+bool has_pulse(const Roll& roll, NodeId node) {
+  const auto ids = std::views::keys(roll.state.roster.members);
+  std::vector<NodeId> neighbours = health::neighbours_of(node, std::vector(ids.begin(), ids.end()));
+  std::erase_if(neighbours, [&](NodeId one) { return !roll.is_available(one); });
+  return !neighbours.empty() && std::ranges::none_of(neighbours, [&](NodeId one) {
+    return std::ranges::binary_search(roll.reports.at(one).silent.value, node);
+  });
+}
+
 }  // namespace
+
+bool Roll::is_given_up(NodeId node) const {
+  const Duration limit = silence_limit(size());
+  const Duration unheard = node == self ? 0s : silence(node) - forbearance(state);
+  return unheard >= limit &&
+         (unheard >= topology.link_patience(size()) * limit || !has_pulse(*this, node));
+}
 
 bool Roll::is_stalled(NodeId node) const {
   const auto own = reports.find(self);
@@ -19,7 +39,7 @@ bool Roll::is_lost(NodeId worker) const {
   if (member == nullptr || member->booted_at > state.work.attempt) return true;
   const auto report = reports.find(worker);
   return (report != reports.end() && report->second.boot != member->boot) ||
-         !is_heard(*this, worker, silence_limit(size()) + forbearance(state));
+         (is_given_up(worker) && !is_stalled(worker));
 }
 
 bool Roll::is_available(NodeId node) const {

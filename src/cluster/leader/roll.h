@@ -19,6 +19,10 @@ struct Roll {
   // Whether the leader's own connection to it is held up, so that its silence says nothing.
   bool is_stalled(NodeId node) const;
 
+  // Whether it has been silent for too long. A sparse cluster's leader is its busiest node, and
+  // waits longer for one whose pulses still reach its neighbours.
+  bool is_given_up(NodeId node) const;
+
   // A worker that has restarted or gone silent, so that the attempt cannot go on.
   bool is_lost(NodeId worker) const;
 

@@ -60,7 +60,10 @@ void Setbacks::watch(Duration awaited, Time now) {
       // A load puts versions off by itself, so only the time for which the node was late counts.
       const Duration late_for = now - late_since_.try_emplace(node, now).first->second;
       const Duration cost = rebuilding_time(roll_.state, node);
-      if (late_for >= cost && awaited > kOverdueSilences * silence_limit(roll_.size()) + cost)
+      const Duration overdue = kOverdueSilences * silence_limit(roll_.size()) + cost;
+      // In a sparse cluster a new attempt takes about that long, however small the node's share.
+      const bool is_sparse = roll_.topology.is_sparse(roll_.size());
+      if (late_for >= (is_sparse ? overdue : cost) && awaited > overdue)
         put_on_probation(node, "answers late", now);
     }
   }

@@ -165,6 +165,7 @@ std::optional<ledger::Record> Supervisor::decide() {
       !is_held_back_by_own_links(roll_, choice_)) {
     unhindered_at_ = env_.now();
   }
+  if (setbacks_.keeps_out(roll_.self) && hand_over()) return std::nullopt;
   if (env_.now() - unhindered_at_ > kLinkPatience) {
     step_down();
     return std::nullopt;
@@ -181,9 +182,8 @@ std::optional<ledger::Record> Supervisor::decide() {
 // The next process that is heard under a silent node's id may run on another machine, and must not
 // be chosen by this one's last report.
 void Supervisor::doubt_silent_boots() {
-  const Duration limit = silence_limit(roll_.size()) + forbearance(state_);
   for (auto& [node, report] : reports_) {
-    if (node != roll_.self && silence(node) > limit) report.boot = 0;
+    if (roll_.is_given_up(node)) report.boot = 0;
   }
 }
 
@@ -354,6 +354,17 @@ void Supervisor::enlist_standbys() {
                                 ledger::Boot{nodes.front(), boot, member.url, member.protocol});
     }
   }
+}
+
+// An open election in a sparse cluster is slow, and each of its candidates dials every node.
+bool Supervisor::hand_over() {
+  if (!rpc_.topology().is_sparse(roll_.size())) return false;
+  std::vector<NodeId> heirs = choice_.workers;
+  std::ranges::stable_sort(heirs, {}, [this](NodeId node) { return reports_.at(node).delay.value; });
+  ledger_.consensus().abdicate(heirs);
+  if (ledger_.consensus().is_leader()) return false;
+  spdlog::warn("handing the lead to a node that answers sooner");
+  return true;
 }
 
 void Supervisor::step_down() {

@@ -36,6 +36,7 @@ class Supervisor {
   void bar_badly_linked_workers();
   void explain_departures() const;
   void enlist_standbys();
+  bool hand_over();
   void step_down();
 
   std::optional<ledger::Relieve> next_relief() const;

@@ -25,8 +25,10 @@ constexpr size_t kSampledPeers = 8;
 constexpr size_t kMostSoundLinksInRound = 12;
 
 // No further link is followed beyond so many. In a sparse cluster each may take a new connection.
-constexpr size_t kMostLinks = 64;
-constexpr size_t kMostSparseLinks = 24;
+size_t most_links(const net::Topology& topology, size_t nodes) {
+  return topology.is_sparse(nodes) ? 24 : 64;
+}
+
 constexpr int kRoundsToTrustHelper = 2;
 
 // A link may pass small packets and no full ones. So the probes of a jammed link fill a packet,
@@ -335,8 +337,7 @@ int Prober::lossy_rounds(const Link& link) const {
 }
 
 void Prober::follow(NodeId peer) {
-  const bool is_sparse = rpc_.topology().is_sparse(company_.members.size());
-  const bool has_room = links_.size() < (is_sparse ? kMostSparseLinks : kMostLinks);
+  const bool has_room = links_.size() < most_links(rpc_.topology(), company_.members.size());
   if (peer != rpc_.self() && (has_room || links_.contains(peer))) {
     links_[peer].followed_for = 2 * kProbeWindow;
   }
@@ -356,16 +357,22 @@ bool Prober::can_help(NodeId helper, const Link& lossy) const {
 // A wrong guess costs only some bytes, so a little loss is evidence enough. The best helpers are
 // the nodes that the peer samples, since both of their links are then measured.
 void Prober::bypass_lossy_links() {
-  absl::btree_map<NodeId, NodeId> bypasses;
-  for (auto& [peer, link] : links_) {
+  const auto is_worth_bypassing = [this](NodeId peer, const Link& link) {
+    if (link.bypass) return link.followed_for > 0;
     // The worst links seldom answer a probe, but a cut one would pass nothing on any lane.
     const Duration lately = company_.silence / 2;
     const bool is_open = link.unanswered > 0 && rpc_.last_heard(peer) + lately > rpc_.env().now() &&
                          !rpc_.env().network().is_deaf(peer, lately);
     const int rounds = is_open ? link.lossy.count() : lossy_rounds(link);
-    const bool is_lossy =
-        link.bypass ? link.followed_for > 0 : rounds >= kSomeLoss && !is_detoured(peer);
-    if (is_fully_probed() || !is_lossy || (link.bypass && is_silent(link))) {
+    return rounds >= kSomeLoss && !is_detoured(peer);
+  };
+  const auto lossy = is_fully_probed() ? std::vector<NodeId>() : peers_where(is_worth_bypassing);
+  // The leader also probes all that it doubts. If so many are lossy, its own machine is congested,
+  // and a helper would only have to dial them all.
+  const bool is_congested = lossy.size() > most_links(rpc_.topology(), company_.members.size());
+  absl::btree_map<NodeId, NodeId> bypasses;
+  for (auto& [peer, link] : links_) {
+    if (!has(lossy, peer) || (link.bypass ? is_silent(link) : is_congested)) {
       link.bypass.reset();
       continue;
     }

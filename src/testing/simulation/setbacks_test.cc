@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "consensus/messages.h"
 #include "testing/simulation/scenario_test.h"
 
 namespace tidecp::simulation {
@@ -39,6 +40,14 @@ class HalfBroken : public Scenario {
     plan.compute = compute;
     found(plan);
     clients().start();
+  }
+
+  void found_sparse() {
+    Plan plan = calm_plan(25);
+    plan.options.topology = {.most_watched = 16, .most_connected = 16};
+    found(plan);
+    clients().start();
+    world().run_for(10s);
   }
 
   void expect_versions(const std::vector<NodeId>& faulty, Duration length, Duration limit) {
@@ -89,6 +98,36 @@ TEST_F(HalfBroken, ANodeBehindASlowLinkIsLeftOut) {
     world().fabric().heal();
     ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 5; }, 60s));
   }
+}
+
+// Each candidate would connect to every node.
+TEST_F(HalfBroken, ALateLeaderOfASparseClusterHandsOverToOneCandidate) {
+  found_sparse();
+  const NodeId late = cluster().leader().value();
+  std::set<NodeId> candidates;
+  world().fabric().set_filter([&](NodeId from, NodeId, Lane, BytesView message) {
+    if (wire::Reader(message).get<net::MessageKind>() == consensus::Canvass::kKind)
+      candidates.insert(from);
+    return true;
+  });
+  world().fabric().delay(late, 400ms);
+  ASSERT_TRUE(world().run_until([&] { return cluster().leader() != late; }, 90s, 10ms));
+  EXPECT_TRUE(world().run_until([&] { return cluster().leader().has_value(); }, 5s, 10ms));
+  EXPECT_EQ(candidates.size(), 1);
+  EXPECT_TRUE(leaves_out({late}, 60s));
+  world().fabric().heal();
+}
+
+TEST_F(HalfBroken, ASparseClusterWaitsForAWorkerThatOnlyTheLeaderMisses) {
+  found_sparse();
+  const NodeId missed = followers(3).front();
+  const uint64_t attempt = state().work.attempt;
+  world().fabric().set_filter(
+      [&](NodeId from, NodeId, Lane lane, BytesView) { return from != missed || lane != Lane::kControl; });
+  world().run_for(3s);
+  world().fabric().set_filter({});
+  expect_versions({}, 10s, 5s);
+  EXPECT_EQ(state().work.attempt, attempt);
 }
 
 TEST_F(HalfBroken, ANodeThatIsPromptOnlyNowAndThenIsNotTakenBack) {
