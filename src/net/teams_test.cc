@@ -259,11 +259,11 @@ const std::vector<Outcome>& change_way_in_a_parcel(Cluster& cluster, size_t byte
   Detours& detours = cluster.nodes[0]->rpc.router().detours();
   detours.bypass({{1, 2}});
   cluster.members = {0, 1};
-  cluster.world.fabric().set_filter([&detours, chunks](NodeId from, NodeId to, Lane lane,
-                                                       BytesView /*message*/) mutable {
-    if (from == 0 && to == 2 && lane == Lane::kRound && --chunks == 0) detours.bypass({{1, 3}});
-    return true;
-  });
+  cluster.world.fabric().set_filter(
+      [&detours, chunks](NodeId from, NodeId to, Lane lane, BytesView /*message*/) mutable {
+        if (from == 0 && to == 2 && lane == Lane::kRound && --chunks == 0) detours.bypass({{1, 3}});
+        return true;
+      });
   Bytes value(bytes, '\0');
   std::ranges::generate(value, [i = 0]() mutable { return static_cast<char>(i++ % 251); });
   return cluster.start([value](Env&, PeerTeam& team) {

@@ -76,17 +76,16 @@ TEST(Decisions, WhenASparseClusterHasLostAWorkerThatTheLeaderDoesNotHear) {
     for (const NodeId node : {2, 3, 4}) s.silences[node] = 3s;
     s.reports.erase(0);
   };
-  expect_all<bool>(
-      {{"its neighbours hear it", [](Scene&) {}, false},
-       {"one of them does not", [](Scene& s) { s.reports[2].silent = {{1}}; }, true},
-       {"they are not heard either", all_silent, true},
-       {"it has lasted twice as long", [](Scene& s) { s.silences[1] = 5s; }, true},
-       {"another boot reports", [](Scene& s) { s.reports[1].boot = 7; }, true}},
-      [](Scene& s) {
-        s.roll.topology.most_connected = 4;
-        s.silences.try_emplace(1, 3s);
-        return s.roll.is_lost(1);
-      });
+  expect_all<bool>({{"its neighbours hear it", [](Scene&) {}, false},
+                    {"one of them does not", [](Scene& s) { s.reports[2].silent = {{1}}; }, true},
+                    {"they are not heard either", all_silent, true},
+                    {"it has lasted twice as long", [](Scene& s) { s.silences[1] = 5s; }, true},
+                    {"another boot reports", [](Scene& s) { s.reports[1].boot = 7; }, true}},
+                   [](Scene& s) {
+                     s.roll.topology.most_connected = 4;
+                     s.silences.try_emplace(1, 3s);
+                     return s.roll.is_lost(1);
+                   });
 }
 
 TEST(Decisions, ASparseClusterBearsABrieflyLateWorkerWhileALoadPutsOffVersions) {

@@ -360,7 +360,8 @@ void Supervisor::enlist_standbys() {
 bool Supervisor::hand_over() {
   if (!rpc_.topology().is_sparse(roll_.size())) return false;
   std::vector<NodeId> heirs = choice_.workers;
-  std::ranges::stable_sort(heirs, {}, [this](NodeId node) { return reports_.at(node).delay.value; });
+  std::ranges::stable_sort(heirs, {},
+                           [this](NodeId node) { return reports_.at(node).delay.value; });
   ledger_.consensus().abdicate(heirs);
   if (ledger_.consensus().is_leader()) return false;
   spdlog::warn("handing the lead to a node that answers sooner");

@@ -1,1 +1,1 @@
-tidecp_folder(health USES net TEST_USES sim)
+tidecp_folder(health USES net TEST_USES sim TEST_USES sim)

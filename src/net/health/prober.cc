@@ -359,9 +359,11 @@ bool Prober::can_help(NodeId helper, const Link& lossy) const {
 void Prober::bypass_lossy_links() {
   const auto is_worth_bypassing = [this](NodeId peer, const Link& link) {
     if (link.bypass) return link.followed_for > 0;
-    // The worst links seldom answer a probe, but a cut one would pass nothing on any lane.
+    // The worst links seldom answer a probe, but a cut one would pass nothing on any lane. A
+    // congested one looks the same, and in a sparse cluster a wrong guess costs new connections.
     const Duration lately = company_.silence / 2;
-    const bool is_open = link.unanswered > 0 && rpc_.last_heard(peer) + lately > rpc_.env().now() &&
+    const bool is_open = !rpc_.topology().is_sparse(company_.members.size()) &&
+                         link.unanswered > 0 && rpc_.last_heard(peer) + lately > rpc_.env().now() &&
                          !rpc_.env().network().is_deaf(peer, lately);
     const int rounds = is_open ? link.lossy.count() : lossy_rounds(link);
     return rounds >= kSomeLoss && !is_detoured(peer);

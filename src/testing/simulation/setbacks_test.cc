@@ -112,7 +112,7 @@ TEST_F(HalfBroken, ALateLeaderOfASparseClusterHandsOverToOneCandidate) {
   });
   world().fabric().delay(late, 400ms);
   ASSERT_TRUE(world().run_until([&] { return cluster().leader() != late; }, 90s, 10ms));
-  EXPECT_TRUE(world().run_until([&] { return cluster().leader().has_value(); }, 5s, 10ms));
+  EXPECT_TRUE(world().run_until([&] { return cluster().leader().has_value(); }, 500ms, 10ms));
   EXPECT_EQ(candidates.size(), 1);
   EXPECT_TRUE(leaves_out({late}, 60s));
   world().fabric().heal();
@@ -122,8 +122,9 @@ TEST_F(HalfBroken, ASparseClusterWaitsForAWorkerThatOnlyTheLeaderMisses) {
   found_sparse();
   const NodeId missed = followers(3).front();
   const uint64_t attempt = state().work.attempt;
-  world().fabric().set_filter(
-      [&](NodeId from, NodeId, Lane lane, BytesView) { return from != missed || lane != Lane::kControl; });
+  world().fabric().set_filter([&](NodeId from, NodeId, Lane lane, BytesView) {
+    return from != missed || lane != Lane::kControl;
+  });
   world().run_for(3s);
   world().fabric().set_filter({});
   expect_versions({}, 10s, 5s);
