@@ -6,6 +6,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 
 - [Where the time goes](where-the-time-goes.md)
 - [A rehearsal on 1,000 nodes](rehearsal-on-1000-nodes.md)
+- [Congestion that was taken for faults](congestion.md)
 - [What bounds one machine](one-machine.md)
 - [The work of a core in 0.6.0](work-per-core.md)
 - [Whether the gain is general](other-loads.md)

@@ -50,6 +50,19 @@ Now a round counts for at most four times its entries' best speed, and the three
 | Before | 46.0 | 48.2 | 58.6 |
 | Now | 34.4 | 44.0 | 46.4 |
 
+## The first version
+
+On 1,000 nodes one batch began the first refresh, which refused 2,000 others for a minute. These options are on paper only, and none is built.
+
+| Option | Judgement |
+|---|---|
+| Start that refresh again once far more is offered, as later versions do | No gain. The larger refresh is no shorter, and refuses batches too |
+| Admit batches beside it | They void it, and the second refresh refuses as much |
+| Publish the first version with no search | It would break the promise about the fit |
+| **A load before the first version,** which saves nothing and lasts 30 s at most | The best: it spares one whole refresh. But the leader first measures memory after version 1, and a refusal for disk waits for a save. Both must work without a version first |
+
+A cancelled refresh could end sooner if the root's search looked at the flag between its sweeps, and then went straight to its broadcast.
+
 ## What stands in the way
 
 The first version must be made before a load may save its cells, and all batches are refused meanwhile. That was 37 s on 1,000 nodes. A cancelled refresh also runs on until its root's next broadcast, and no other can start before.

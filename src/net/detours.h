@@ -26,7 +26,7 @@ class Detours {
   std::optional<NodeId> use_helper_for(NodeId to);
 
   // By peer, the helpers round links that lose packets. They outlast a reset. A change reorders
-  // messages, which at worst ends the attempt, as a lossy link soon would.
+  // messages, which teams allow for.
   void bypass(absl::btree_map<NodeId, NodeId> helpers) { bypasses_ = std::move(helpers); }
 
   // A lane on which the peer has answered directly. A helper passes knocks on only over such
