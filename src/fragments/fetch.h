@@ -10,6 +10,16 @@
 
 namespace tidecp::fragments {
 
+// How long so many requests may take on a slow network, if the replies that wait for each other
+// have these bytes.
+inline Duration time_to_fetch(size_t requests, uint64_t bytes) {
+  constexpr Duration kLatency = 150ms;
+  constexpr Duration kTimePerRequest = 2ms;
+  constexpr double kSlowBytesPerSecond = 20e6;
+  return kLatency + kTimePerRequest * requests +
+         from_seconds(static_cast<double>(bytes) / kSlowBytesPerSecond);
+}
+
 // One segment of which k fragments are needed. A `Get` asks a holder for its list of `fragments`.
 template <class Get>
 struct Need {
@@ -57,7 +67,7 @@ class Fetch {
   // Returns when every segment has k fragments. Throws kUnavailable if too few holders answer, and
   // kGone if too few have their fragment.
   void run() {
-    gather(true);
+    gather(std::nullopt);
     for (const Segment& segment : segments_) {
       if (segment.needed() == 0) continue;
       const Receipt& receipt = segment.receipt;
@@ -69,19 +79,17 @@ class Fetch {
     }
   }
 
-  // Returns with what has come once the holders are late, for a caller that has another way.
-  void run_until_late() { gather(false); }
+  // Returns with what has come once the holders are late by `grace`, for a caller that has another
+  // way.
+  void run_until_late(Duration grace = {}) { gather(grace); }
 
  private:
   static constexpr uint64_t kRequestBytes = uint64_t{8} << 20;
   static constexpr uint64_t kLeastFragmentBytes = 4096;  // What a small fragment costs its holder.
 
-  // How long all holders may be silent before others are asked, and before the read gives up. The
-  // time to serve the requests and to send the largest reply is added.
-  static constexpr Duration kHedgeAfter = 150ms;
-  static constexpr Duration kGiveUpAfter = 5s;
-  static constexpr Duration kTimePerRequest = 2ms;
-  static constexpr double kSlowBytesPerSecond = 20e6;
+  // Others are asked once all holders have been silent for the time_to_fetch(). The read gives up
+  // after ten times that and this.
+  static constexpr Duration kGiveUpAfter = 3500ms;
 
   struct Request {
     NodeId holder = 0;
@@ -91,20 +99,18 @@ class Fetch {
     bool on_grid = true;
   };
 
-  void gather(bool is_patient) {
+  void gather(std::optional<Duration> grace) {
     ask(1);
     size_t surplus = 1;
     while (incomplete_ > 0 && calls_.outstanding() > 0) {
       const bool hedging = std::ranges::any_of(requests_, &Request::expected);
-      const Duration transfer =
-          from_seconds(static_cast<double>(largest_reply_bytes_) / kSlowBytesPerSecond) +
-          kTimePerRequest * requests_.size();
-      const Duration silence = hedging ? kHedgeAfter + transfer : kGiveUpAfter + 10 * transfer;
+      const Duration usual = time_to_fetch(requests_.size(), largest_reply_bytes_);
+      const Duration silence = hedging ? usual + grace.value_or(0s) : kGiveUpAfter + 10 * usual;
       if (auto answer = calls_.next(rpc_.env().now() + silence)) {
         if (!take(*answer)) ask(surplus);
       } else if (hedging) {
         stop_expecting_all();
-        if (!is_patient) return;
+        if (grace) return;
         surplus = std::min<size_t>(surplus * 3, kMaxNodes);
         ask(surplus);
       } else {

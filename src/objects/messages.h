@@ -14,6 +14,20 @@ struct Get {
   std::vector<Slice> fragments;
 };
 
+// Asks for some of an object's own bytes, which the receiver decodes unless it lately has.
+struct Decode {
+  static constexpr net::MessageKind kKind = 43;
+  static constexpr Lane kLane = Lane::kBulk;
+  static constexpr bool kRelayed = true;
+  using Reply = Bytes;  // The ranges, end to end.
+
+  Receipt receipt;
+  uint32_t segment = 0;
+  uint32_t offset = 0;  // The strip has these bytes of each of the segment's k chunks, end to end.
+  uint32_t bytes = 0;
+  std::vector<ByteRange> ranges;  // Of the strip.
+};
+
 // Asks which of some segments a node has no sound chunk of.
 struct Check {
   static constexpr net::MessageKind kKind = 36;

@@ -1,7 +1,8 @@
 #include "objects/reader.h"
 
+#include "base/protocol.h"
 #include "fragments/fetch.h"
-#include "objects/messages.h"
+#include "objects/decoder.h"
 
 namespace tidecp::objects {
 namespace {
@@ -18,16 +19,29 @@ std::vector<Bytes> values_at(const Receipt& receipt, const Need& need,
   return fragments::evaluate({receipt.k, receipt.width}, std::move(job), points);
 }
 
-}  // namespace
+std::map<uint32_t, std::vector<Piece*>> unread_by_segment(std::span<Piece> pieces) {
+  std::map<uint32_t, std::vector<Piece*>> by_segment;
+  for (Piece& piece : pieces) {
+    if (!piece.is_read) by_segment[piece.slice.segment].push_back(&piece);
+  }
+  return by_segment;
+}
 
-// The part of a range that lies in one chunk.
-struct Reader::Piece {
-  Slice slice;
-  uint32_t point = 0;
-  NodeId holder = 0;
-  char* into = nullptr;
-  bool is_read = false;
-};
+// What must be decoded for these pieces of one segment.
+Reader::Wanted covering(std::span<Piece* const> pieces) {
+  uint32_t begin = UINT32_MAX;
+  uint32_t end = 0;
+  std::set<uint32_t> points;
+  for (const Piece* piece : pieces) {
+    begin = std::min(begin, piece->slice.offset / 2 * 2);
+    end = std::max(end, (piece->slice.offset + piece->slice.bytes + 1) / 2 * 2);
+    points.insert(piece->point);
+  }
+  const Slice& any = pieces.front()->slice;
+  return {{any.fragment, any.segment, begin, end - begin}, {points.begin(), points.end()}};
+}
+
+}  // namespace
 
 std::vector<Bytes> Reader::read(const Receipt& receipt, std::span<const ByteRange> ranges) {
   const Fragment fragment = Fragment::of(receipt);
@@ -47,6 +61,7 @@ std::vector<Bytes> Reader::read(const Receipt& receipt, std::span<const ByteRang
     }
   }
   fetch_directly(receipt, pieces);
+  share_decoding(receipt, pieces);
   decode_the_rest(receipt, pieces);
   return results;
 }
@@ -61,13 +76,20 @@ void Reader::fetch_directly(const Receipt& receipt, std::span<Piece> pieces) {
   }
   std::vector<Piece*> asked;
   std::vector<Need> needs;
+  uint64_t largest = 0;
   for (Piece& piece : pieces) {
     if (decoded.contains(piece.slice.segment)) continue;
     asked.push_back(&piece);
+    largest = std::max<uint64_t>(largest, piece.slice.bytes);
     needs.emplace_back(Receipt{.width = 0, .holders = {piece.holder}}, piece.slice,
                        piece.slice.bytes);
   }
-  fragments::Fetch<Get>(rpc_, laggards_, needs).run_until_late();
+  // Holders are late when the network is busy, and decoding makes it k times as busy. So they get
+  // as long as that would take.
+  const Duration grace = rpc_.topology().is_wide(receipt.width)
+                             ? fragments::time_to_fetch(receipt.k, receipt.k * largest)
+                             : Duration();
+  fragments::Fetch<Get>(rpc_, laggards_, needs).run_until_late(grace);
   for (size_t i = 0; i < needs.size(); ++i) {
     const std::vector<fragments::Fragment>& given = needs[i].fragments;
     asked[i]->is_read = !given.empty() && given[0].bytes.size() == asked[i]->slice.bytes;
@@ -75,25 +97,24 @@ void Reader::fetch_directly(const Receipt& receipt, std::span<Piece> pieces) {
   }
 }
 
-void Reader::decode_the_rest(const Receipt& receipt, std::span<Piece> pieces) {
-  std::map<uint32_t, std::vector<const Piece*>> by_segment;
-  for (const Piece& piece : pieces) {
-    if (!piece.is_read) by_segment[piece.slice.segment].push_back(&piece);
+// A reader that wants half of what it would decode gains nothing from another's decoding.
+void Reader::share_decoding(const Receipt& receipt, std::span<Piece> pieces) {
+  if (!rpc_.topology().is_wide(receipt.width) || site_.state().roster.protocol() < kLevel8) return;
+  std::vector<Piece*> shared;
+  for (const auto& [segment, its] : unread_by_segment(pieces)) {
+    uint64_t bytes = 0;
+    for (const Piece* piece : its) bytes += piece->slice.bytes;
+    if (2 * bytes < uint64_t{receipt.k} * covering(its).slice.bytes)
+      shared.insert(shared.end(), its.begin(), its.end());
   }
+  if (!shared.empty()) ask_decoders(site_, receipt, shared);
+}
+
+void Reader::decode_the_rest(const Receipt& receipt, std::span<Piece> pieces) {
+  std::map<uint32_t, std::vector<Piece*>> by_segment = unread_by_segment(pieces);
   if (by_segment.empty()) return;
   std::vector<Wanted> wanted;
-  for (const auto& [segment, its] : by_segment) {
-    uint32_t begin = UINT32_MAX;
-    uint32_t end = 0;
-    std::set<uint32_t> points;
-    for (const Piece* piece : its) {
-      begin = std::min(begin, piece->slice.offset / 2 * 2);
-      end = std::max(end, (piece->slice.offset + piece->slice.bytes + 1) / 2 * 2);
-      points.insert(piece->point);
-    }
-    wanted.push_back(
-        {{Fragment::of(receipt), segment, begin, end - begin}, {points.begin(), points.end()}});
-  }
+  std::ranges::transform(std::views::values(by_segment), std::back_inserter(wanted), covering);
   const std::vector<std::vector<Bytes>> rebuilt = rebuild(receipt, wanted);
   for (size_t i = 0; i < wanted.size(); ++i) {
     const auto& [slice, points] = wanted[i];

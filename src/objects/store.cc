@@ -4,6 +4,7 @@
 #include "fragments/writer.h"
 #include "objects/coder.h"
 #include "objects/dealer.h"
+#include "objects/decoder.h"
 #include "objects/repairer.h"
 #include "objects/scrub.h"
 #include "objects/sweeper.h"
@@ -87,7 +88,8 @@ struct Store::Parts {
   Site site;
   fragments::Options disk;
   Shelf shelf{site.env(), site.rpc.self(), disk.reserve_bytes, site.policy.sync_bytes};
-  Reader reader{site.rpc, std::bind_front(&Site::is_away, &site)};
+  Reader reader{site};
+  Decoder decoder{site};
   Coder coder{site, reader};
   Repairer repairer{site};
   Sweeper sweeper{site, shelf};
