@@ -6,9 +6,6 @@
 namespace tidecp::objects {
 namespace {
 
-// A strip's further decoders are asked in turn, each after twice as long a silence as the last.
-constexpr size_t kDecodersAsked = 3;
-
 // What a reader wants of one strip.
 struct Question {
   Decode request;
@@ -63,6 +60,59 @@ NodeId decoder_of(const Decode& request, std::vector<NodeId> nodes, size_t turn)
   return *chosen;
 }
 
+// One reader's questions to the decoders. It borrows them. Use it once.
+class Asking {
+ public:
+  Asking(const Site& site, std::span<Question> questions)
+      : site_(site), questions_(questions), open_(questions.size()), calls_(site.rpc) {}
+
+  // A strip's further decoders are asked in turn, after ever longer silences. A late answer still
+  // counts. Other workers mean other decoders and relays, so the turns then begin again.
+  void run(const NodeSet& holders, Duration first_silence) {
+    constexpr std::array kSilences{1, 3, 9};
+    for (size_t turn = 0; turn < kSilences.size() && open_ > 0;) {
+      const ledger::AttemptNumber attempt = site_.state().work.attempt;
+      ask(holders.list(), turn);
+      listen(kSilences[turn] * first_silence, attempt);
+      turn = site_.state().work.attempt == attempt ? turn + 1 : 0;
+    }
+  }
+
+ private:
+  void ask(std::vector<NodeId> nodes, size_t turn) {
+    std::erase_if(nodes, [&](NodeId node) { return site_.is_away(node); });
+    if (nodes.empty()) return;
+    site_.rpc.router().together([&] {
+      for (Question& question : questions_) {
+        if (question.is_answered) continue;
+        calls_.add(decoder_of(question.request, nodes, turn), question.request);
+        asked_.push_back(&question);
+      }
+    });
+  }
+
+  void listen(Duration silence, ledger::AttemptNumber attempt) {
+    Env& env = site_.env();
+    Time deadline = env.now() + silence;
+    while (open_ > 0 && calls_.outstanding() > 0) {
+      const auto answer = calls_.next(std::min(deadline, env.now() + kGlance));
+      if (!answer && (env.now() >= deadline || site_.state().work.attempt != attempt)) return;
+      if (!answer) continue;
+      deadline = env.now() + silence;
+      Question& question = *asked_[answer->call];
+      if (!answer->reply || question.is_answered) continue;
+      question.take(*answer->reply);
+      open_ -= question.is_answered;
+    }
+  }
+
+  const Site& site_;
+  const std::span<Question> questions_;
+  size_t open_;
+  net::Calls<Decode> calls_;
+  std::vector<Question*> asked_;  // By call.
+};
+
 void validate(const Decode& request) {
   const Receipt& receipt = request.receipt;
   const uint64_t strip_bytes = uint64_t{receipt.k} * request.bytes;
@@ -82,30 +132,8 @@ void validate(const Decode& request) {
 void ask_decoders(const Site& site, const Receipt& receipt, std::span<Piece* const> pieces) {
   const uint32_t width = strip_width(receipt, site.policy);
   std::vector<Question> questions = divide(receipt, width, pieces);
-  std::vector<Question*> asked;  // By call.
-  net::Calls<Decode> calls(site.rpc);
-  size_t open = questions.size();
-  Duration silence = 2 * fragments::time_to_fetch(receipt.k, uint64_t{receipt.k} * width);
-  for (size_t turn = 0; turn < kDecodersAsked && open > 0; ++turn, silence *= 2) {
-    std::vector<NodeId> nodes = receipt.holders.list();
-    std::erase_if(nodes, [&](NodeId node) { return site.is_away(node); });
-    if (nodes.empty()) break;
-    site.rpc.router().together([&] {
-      for (Question& question : questions) {
-        if (question.is_answered) continue;
-        calls.add(decoder_of(question.request, nodes, turn), question.request);
-        asked.push_back(&question);
-      }
-    });
-    while (open > 0) {
-      const auto answer = calls.next(site.env().now() + silence);
-      if (!answer) break;
-      Question& question = *asked[answer->call];
-      if (!answer->reply || question.is_answered) continue;
-      question.take(*answer->reply);
-      open -= question.is_answered;
-    }
-  }
+  Asking(site, questions)
+      .run(receipt.holders, 2 * fragments::time_to_fetch(receipt.k, uint64_t{receipt.k} * width));
   for (Piece* piece : pieces) piece->is_read = true;
   for (const Question& question : questions) {
     for (Piece* piece : question.pieces) piece->is_read &= question.is_answered;

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "objects/layout.h"
+#include "objects/messages.h"
 #include "testing/simulation/scenario_test.h"
 
 namespace tidecp::simulation {
@@ -105,6 +105,63 @@ TEST_F(Objects, AnyRangeIsReadWithAnyMinorityDown) {
       expect_to_outlive({one, other});
     }
   }
+}
+
+// Nine nodes that take the paths of a wide cluster, of which four are down.
+class WideObjects : public Objects {
+ protected:
+  void SetUp() override {
+    Plan plan = plan_of(9);
+    plan.options.topology.most_direct = plan.options.topology.most_watched = 2;
+    plan.options.objects.strip_bytes = 300;
+    plan.options.objects.strips_kept = 1000;
+    found(plan);
+    store(1);
+    for (const NodeId node : {1, 3, 4, 8}) cluster().stop(node);
+    ASSERT_TRUE(comes_true([&] { return state().work.workers->size() == 5; }));
+    world().fabric().set_filter([this](NodeId, NodeId, Lane, BytesView message) {
+      const auto kind = wire::Reader(message).get<net::MessageKind>();
+      ++sent_[kind];
+      return kind != lost_kind_;
+    });
+  }
+
+  void TearDown() override {
+    world().fabric().set_filter(nullptr);
+    Objects::TearDown();
+  }
+
+  // Each is less than a chunk, so it is far cheaper than its decoding.
+  void expect_small_ranges_read_back(NodeId reader, uint64_t step) {
+    const Bytes& bytes = stored_.at(last_);
+    const std::optional<Error> error = cluster().ask(reader, [&](node::Node& node) {
+      const std::shared_ptr<File> file = node.objects().open(last_);
+      for (uint64_t offset = 0; offset < bytes.size(); offset += step)
+        EXPECT_TRUE(file->read(offset, 77) == bytes.substr(offset, 77)) << offset;
+    });
+    EXPECT_FALSE(error) << error->what();
+  }
+
+  std::map<net::MessageKind, size_t> sent_;
+  std::optional<net::MessageKind> lost_kind_;
+};
+
+TEST_F(WideObjects, ASecondReaderOfLostChunksCausesNoDecoding) {
+  constexpr uint64_t kStep = 131;
+  expect_small_ranges_read_back(0, kStep);
+  const size_t first_gets = std::exchange(sent_[objects::Get::kKind], 0);
+  expect_small_ranges_read_back(2, kStep);
+  EXPECT_GT(sent_[objects::Decode::kKind], 0);
+  // A range lies in two chunks at most, and half of the ranges ask no holder.
+  EXPECT_LE(sent_[objects::Get::kKind], last_.bytes / kStep);
+  EXPECT_GT(first_gets, 3 * sent_[objects::Get::kKind]);
+  expect_all_read_back(5);
+}
+
+TEST_F(WideObjects, AReaderThatNoDecoderAnswersDecodesByItself) {
+  lost_kind_ = objects::Decode::kKind;
+  expect_small_ranges_read_back(0, 1931);
+  EXPECT_GT(sent_[objects::Decode::kKind], 0);
 }
 
 TEST_F(Objects, ASmallRangeNeedsOnlyTheNodeThatHoldsIt) {

@@ -72,6 +72,8 @@ Plan::Plan(uint64_t seed) : seed(seed) {
     options.objects = {.chunk_bytes = 256,
                        .least_chunk_bytes = 8,
                        .span_bytes = 4096,
+                       .strip_bytes = 200,
+                       .strips_kept = 2,
                        .sync_bytes = 2048,
                        .repair_objects = 3};
   }
