@@ -131,6 +131,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Bringing back a lost node's tiles](lost-tiles.md)
 - [Recovering only what a round needs](arrears.md)
 - [A recovery that does not depend on what is stored](recovery-at-any-size.md)
+- [Decoding once, for all readers](decoding-once.md)
 - [Noticing silence in a second](pulses.md)
 - [When a slow node is worth losing](slow-nodes.md)
 - [Judging a node by the work that it finishes](half-broken.md)

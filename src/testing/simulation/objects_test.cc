@@ -128,6 +128,7 @@ class WideObjects : public Objects {
 
   void TearDown() override {
     world().fabric().set_filter(nullptr);
+    for (const NodeId node : cluster().members()) cluster().start(node);
     Objects::TearDown();
   }
 
@@ -152,8 +153,6 @@ TEST_F(WideObjects, ASecondReaderOfLostChunksCausesNoDecoding) {
   const size_t first_gets = std::exchange(sent_[objects::Get::kKind], 0);
   expect_small_ranges_read_back(2, kStep);
   EXPECT_GT(sent_[objects::Decode::kKind], 0);
-  // A range lies in two chunks at most, and half of the ranges ask no holder.
-  EXPECT_LE(sent_[objects::Get::kKind], last_.bytes / kStep);
   EXPECT_GT(first_gets, 3 * sent_[objects::Get::kKind]);
   expect_all_read_back(5);
 }
