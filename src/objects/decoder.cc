@@ -1,5 +1,7 @@
 #include "objects/decoder.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/bytes.h"
 #include "fragments/fetch.h"
 
@@ -179,6 +181,7 @@ std::shared_ptr<const Decoder::Strip> Decoder::find_or_decode(const Decode& requ
 
 Bytes Decoder::decode(const Decode& request) {
   const Receipt& receipt = request.receipt;
+  spdlog::debug("decoding a strip of segment {} for its readers", request.segment);
   Reader::Wanted wanted{{Fragment::of(receipt), request.segment, request.offset, request.bytes}};
   for (uint32_t point = 0; point < receipt.k; ++point) wanted.points.push_back(point);
   std::vector<Bytes> slices = std::move(reader_.rebuild(receipt, {&wanted, 1}).front());

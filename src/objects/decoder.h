@@ -1,9 +1,9 @@
 #pragma once
 
 // Decoding on behalf of other readers. To decode any bytes of one chunk takes the same bytes of k
-// chunks, and in a wide cluster k is hundreds. So a segment is cut into *strips*, each the same bytes
-// of all its chunks. All readers ask the same node for a strip, which decodes it once and keeps it
-// for a while. See journal/decoding-once.md.
+// chunks, and in a wide cluster k is hundreds. So a segment is cut into *strips*, each the same
+// bytes of all its chunks. All readers ask the same node for a strip, which decodes it once and
+// keeps it for a while. See journal/decoding-once.md.
 
 #include "objects/messages.h"
 #include "objects/reader.h"
@@ -32,7 +32,8 @@ class Decoder {
   void forget_in_time();
 
   const Site& site_;
-  Reader reader_;  // Its own, so that those who are late for it are still asked by this node's reads.
+  Reader
+      reader_;  // Its own, so that those who are late for it are still asked by this node's reads.
   std::map<Name, std::shared_ptr<Strip>> strips_;
   const std::unique_ptr<Signal> decoded_;
   bool is_forgetting_ = false;
