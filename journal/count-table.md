@@ -61,6 +61,20 @@ Stores are values, so a ticket says which copy may go on using it, and another b
 
 A quiet slab once kept its table, so each late row made a fresh run, and each of those a merge of the whole hour: 7.9 rewrites an entry. Only a benchmark of three hours showed it.
 
+### A merge during a save
+
+One profile at 100M cells had 554 ns an entry in saves, where others have 170 to 195. Of that, 400 were the swap of a file: 23 s of look-ups, whose cells were all found and then dropped as unchanged. That is about one whole hour.
+
+A swap looks up the runs that are newer than its file, and a merged run has the stamp of its newest change. The merge of a quiet slab spares the late rows for that reason, but it did not if the slab had fresh runs. Three merges could thus give a whole hour a new stamp between a save and its swap:
+
+- that of a quiet slab, once it has waited 96 rounds for its save,
+- that of its fresh runs, if a small round brings it an eighth of the rows,
+- and the merge into its base that follows the second.
+
+All three now leave `Slab::late()` apart. In the test, the cells that count as changed fell from 150,000 to under 1,000. **The profile does not tell which merge it was, and three more runs did not meet any.** In the one that logged each swap, an hour was swapped 90 rounds after it had gone quiet.
+
+**Wrong guesses:** a seal that conflicts and is tried again, and a file that is swapped in under millions of real changes. In that log the later changes were under 0.1% of each hour. The first fix left the spared runs fresh, which brought back the merge for each late row, and the older test caught it.
+
 ### The writer
 
 We expected the rewrite to halve the time, and it gained nothing by itself. The cost was five cache misses for each cell, and not the sorts. It does bound the memory, and spares the merge before sealing.

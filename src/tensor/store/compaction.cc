@@ -33,20 +33,6 @@ struct Merge {
   }
 };
 
-// A merged run has the stamp of its newest change. If sealing took in the late rows that came after
-// a bin was saved, all of its cells would count as changed, and be saved again.
-size_t count_late_runs(const Slab& slab) {
-  if (!slab.fresh().empty()) return 0;
-  const std::span young = slab.young();
-  double room = kStorePolicy.spared_share * slab.pieces();
-  size_t late = 0;
-  for (; late < young.size(); ++late) {
-    room -= std::max(young[young.size() - 1 - late]->size(), kStorePolicy.least_run_pieces);
-    if (room < 0) break;
-  }
-  return late;
-}
-
 // The oldest of the runs from `first` to before `end` that is small beside the later ones.
 std::optional<Merge> due_tier(Tile& tile, size_t slab, size_t first, size_t end, Role role) {
   const StorePolicy& policy = kStorePolicy;
@@ -86,6 +72,7 @@ std::optional<Merge> due_in(Tile& tile, size_t number, Stamp saved) {
     young += std::max(run->size(), policy.least_run_pieces);
   }
   const double share = young / (count_pieces(slab.base()) + policy.least_base_pieces);
+  const size_t late = slab.late().size();
   if (!tile.is_busy(slab)) {
     const bool is_unsealed =
         !slab.fresh().empty() || std::ranges::any_of(slab.base(), [](const RunPointer& run) {
@@ -93,11 +80,11 @@ std::optional<Merge> due_in(Tile& tile, size_t number, Stamp saved) {
         });
     const double need = std::max<double>(is_unsealed, share / policy.quiet_young_share);
     if (need < 1) return tier;
-    return Merge{&tile, number, 0, Role::kSealed, std::min(need, 1 + share), count_late_runs(slab)};
+    return Merge{&tile, number, 0, Role::kSealed, std::min(need, 1 + share), late};
   }
   const double draw = static_cast<double>(mix(tile.range.first + 1) >> 11) * 0x1p-52 - 1;
   const double need = share / (policy.busy_young_share * (1 + policy.stagger * draw));
-  return need >= 1 ? Merge{&tile, number, 0, Role::kOpen, need, fresh} : tier;
+  return need >= 1 ? Merge{&tile, number, 0, Role::kOpen, need, std::max(fresh, late)} : tier;
 }
 
 std::vector<Tuple> segment_bounds(std::span<const RunPointer> runs) {
@@ -144,6 +131,7 @@ void finish(Merge& merge) {
     slab.truncate(merge.first);
     for (RunPointer& segment : merge.segments) slab.add(std::move(segment));
     for (const RunPointer& run : std::span(merge.from().runs()).last(merge.spared)) slab.add(run);
+    if (merge.role == Role::kSealed) slab.merge_fresh();
   }
   for (Slab& slab : merge.divided) slab.busy_at = merge.from().busy_at;
   merge.tile->replace(merge.slab, std::move(merge.divided));

@@ -5,6 +5,7 @@
 #include "tensor/runs/digest.h"
 #include "tensor/runs/merge.h"
 #include "tensor/runs/run_builder.h"
+#include "tensor/store/store_policy.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -49,11 +50,25 @@ std::span<const RunPointer> Slab::fresh() const {
   return {std::find_if_not(runs_.rbegin(), runs_.rend(), is_fresh).base(), runs_.end()};
 }
 
+std::span<const RunPointer> Slab::late() const {
+  double room = kStorePolicy.spared_share * pieces();
+  size_t first = runs_.size();
+  for (; first > based_; --first) {
+    room -= std::max(runs_[first - 1]->size(), kStorePolicy.least_run_pieces);
+    if (room < 0) break;
+  }
+  return std::span(runs_).subspan(first);
+}
+
 void Slab::merge_fresh() {
-  const Runs late(std::ranges::find_if(runs_, is_fresh), runs_.end());
-  if (late.empty()) return;
-  truncate(runs_.size() - late.size());
-  add(merge(late, late[0]->kind().as(Run::Role::kYoung, newest_stamp(late)), count_pieces(late)));
+  const Runs all(std::ranges::find_if(runs_, is_fresh), runs_.end());
+  if (all.empty()) return;
+  const size_t early = all.size() - std::min(all.size(), late().size());
+  truncate(runs_.size() - all.size());
+  for (const std::span some : {std::span(all).first(early), std::span(all).subspan(early)}) {
+    if (some.empty()) continue;
+    add(merge(some, some[0]->kind().as(Run::Role::kYoung, newest_stamp(some)), count_pieces(some)));
+  }
 }
 
 void Slab::join(const Slab& other) {

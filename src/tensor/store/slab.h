@@ -25,6 +25,11 @@ class Slab {
   // The newest of the young runs, as far back as all are fresh.
   std::span<const RunPointer> fresh() const;
 
+  // The newest of the young runs, as far back as they are next to nothing of the slab. A merge of
+  // the whole slab leaves them apart, since a merged run has the stamp of its newest change. After
+  // a save, all of its cells would then be saved again, or looked up in the new file.
+  std::span<const RunPointer> late() const;
+
   // The first run that has a later stamp, and all after it.
   std::span<const RunPointer> since(Stamp stamp) const;
 
@@ -43,7 +48,7 @@ class Slab {
   // Leaves only the oldest runs.
   void truncate(size_t runs);
 
-  // Merges all runs from the oldest fresh one on into one with a filter.
+  // Merges all runs from the oldest fresh one on into one with a filter, and the late into another.
   void merge_fresh();
 
   // Takes on the cells of another slab. It has none of them yet.

@@ -73,6 +73,39 @@ TEST(Slab, ABinThatWasSavedBeforeItsSealingNeedsNoSecondSave) {
   expect_same(stream.store, stream.counts);
 }
 
+// Otherwise the swap of the bin's file would look up each of its cells.
+TEST(Slab, NorDoesACountedOneWhoseFreshRunsAreMergedDuringItsSave) {
+  for (const bool is_reopened : {false, true}) {
+    Stream stream;
+    stream.store.set_cache_bytes(1e9);
+    for (int i = 0; i < 8; ++i) stream.round(20'000, [] { return 0; });
+    const auto is_fresh = [&] {
+      const Runs& runs = stream.store.tiles()[0].slabs[0]->runs();
+      return runs[runs.size() / 2]->kind().role == Run::Role::kFresh;
+    };
+    const auto go_on = [&](size_t rounds) {
+      for (size_t i = 0; i < rounds; ++i)
+        stream.round(500, [n = 0]() mutable { return ++n > 2 ? 1U : 0U; });
+    };
+    go_on(kStorePolicy.fresh_rounds - 3);
+    ASSERT_TRUE(is_fresh());
+    const Stamp saved_at = stream.stamp;
+    stream.store.note_saved(saved_at);
+    go_on(2);
+    is_reopened ? stream.round(2, [] { return 0; }) : go_on(4);
+    const Runs& runs = stream.store.tiles()[0].slabs[0]->runs();
+    ASSERT_TRUE(std::ranges::none_of(runs, [](const RunPointer& run) {
+      return run->kind().role == Run::Role::kFresh && run->size() > 1000;
+    }));
+    EXPECT_LT(stream.store.changed(0, bin(0), saved_at), 1000) << is_reopened;
+    go_on(30);
+    const Runs sealed = base_of(stream.store, 0);
+    go_on(30);
+    EXPECT_EQ(base_of(stream.store, 0), sealed);
+    expect_same(stream.store, stream.counts);
+  }
+}
+
 TEST(Slab, MergesKeepUnsavedChangesApartAndTheRunsFew) {
   constexpr size_t kEntries = 100;
   Stream stream;
