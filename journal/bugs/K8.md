@@ -2,7 +2,7 @@
 
 **Found by:** the measurements of release 0.4.0
 
-**Fixed:** by [open sums](../open-sums.md), which replaced most mechanisms on this page, and by [weighing bursts](#two-causes). What is left is a limit of the method. Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
+**[Still open](#why-it-is-still-open).** Much was fixed by [open sums](../open-sums.md), which replaced most mechanisms on this page, and by [weighing bursts](#two-causes). Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
 within 10% of their least-squares row at the worst of 30 checks, and 99.9% at the median. Nearly all of the others were destinations. The part that
 lasted after a crash is [row_lags_for_good_after_restart](row_lags_for_good_after_restart.md).
 
@@ -184,7 +184,7 @@ Solving the clients feeds the server, and solving the server feeds the clients, 
 
 Only running such a pattern to its end would settle them, which is a refit, and the next stray cell starts it again. The fit does not depend on them: the largest such error of a source had under a tenth of the energy of one cell.
 
-The manual therefore says what holds: for 99% of the hosts, a row is within 10% of its least-squares value **or within 2% of the host's own traffic**. `fit_study --measure-rows` prints both shares.
+So we measured a second bound too: a row is within 10% of its least-squares value **or within 2% of the host's own traffic**. `fit_study --measure-rows` prints both shares.
 
 | `many-campaigns`, at the worst check | Within 10%: sources, destinations | Within either bound |
 |---|---|---|
@@ -194,6 +194,23 @@ The manual therefore says what holds: for 99% of the hosts, a row is within 10% 
 On other streams at 5M cells, the worst of 20 checks had 99.7% of the sources within either bound on `classic` 78 and on `drift` 9103, and all on `standard` 9104. So had all destinations.
 
 **What is left of strong rows** are short spikes on `classic`, where signed components that cancel each other swing in time within a flush, and the sample then has the hosts solved. They reached 0.5 to 1% of the sources in about one version of 40, and 2.2% once.
-That is at a pace of 0.3% of the tensor for each version, and three versions for a flush. The manual says so.
+That is at a pace of 0.3% of the tensor for each version, and three versions for a flush.
 
 **Wrong guess:** That a young service's rows needed its old cells. They needed only the new ones.
+
+## Why it is still open
+
+For some hours the manual promised the second bound, and the known issues lacked K8. But a weaker promise is no fix, and the spikes on `classic` miss that bound too. The aim is again 99% of the hosts within 10%, at every version.
+`test_hosts_rows_keep_up_with_a_stream` has that as an expected failure, beside the passing case with both bounds.
+
+These are that test's streams at 36b999da, at the worst of 60 checks, in one run each. The last two are trials on a slightly later commit.
+
+| Stream | Within 10%: sources, destinations | Within either bound |
+|---|---|---|
+| `classic` 78 | 99.4%, 99.9% | 99.4%, all |
+| `many-campaigns` 7131 | 98.6%, **90.9%** | All |
+| The same, if every refresh ends by solving the hosts | 98.9%, 90.9% | All |
+| The same, if at most 7% of the energy may expire with no sweep, and not 17% | 98.8%, 97.9% | All, 99.4% |
+
+**The destinations are worse than the 98.2% above.** The first guess was the solve of the hosts that refreshes have lost since, and that was wrong. The run has one expiry with no sweep, of an eighth of the window, and without it the figure is back.
+Those rows are all within the second bound, so they are leaks. The manual's 2.2% of sources is the worst spike on `classic`. The 5.8% at 45M cells came before bursts were weighed, and that seed was not run again at every version.

@@ -8,13 +8,18 @@ import pytest
 from support.trial import TIDECP
 
 WITHIN_A_TENTH = "within 10%"
-AS_PROMISED = "within that or 2% of their traffic"
+OR_OF_THEIR_TRAFFIC = "within that or 2% of their traffic"
+K8 = pytest.mark.xfail(reason="rows lag where many services come and go", raises=AssertionError)
 
 
 # Most services of many-campaigns have no component, so their hosts' rows hold next to nothing of their traffic.
 @pytest.mark.parametrize(
     ("scenario", "seed", "least_shares"),
-    [("classic", 78, {WITHIN_A_TENTH: 0.99}), ("many-campaigns", 7131, {AS_PROMISED: 0.9998})],
+    [
+        ("classic", 78, {WITHIN_A_TENTH: 0.99}),
+        ("many-campaigns", 7131, {OR_OF_THEIR_TRAFFIC: 0.9998}),
+        pytest.param("many-campaigns", 7131, {WITHIN_A_TENTH: 0.99}, marks=K8),
+    ],
 )
 def test_hosts_rows_keep_up_with_a_stream(
     pytestconfig: pytest.Config, scenario: str, seed: int, least_shares: dict[str, float]
