@@ -332,3 +332,22 @@ A model that had written none of bc7fe6a5 read its changes to tests. The archive
 | `test_an_idle_follower_knows_its_cluster_after_changes…` | Weaker, by design: level 7 counts the changes of members that level 6 did not. A follower that outlives the conversion of such a cluster has no test. |
 | `InheritsTheFindingsOfFormat5WithTheirIds`, and `survey_of` in `state_test.cc` | As strict for what is read. Their old updates are now written by hand, so only the new archive has updates that a program made. |
 | `AnOldLedgerIsConvertedWhole…`, `AClusterAtLevel7IsNotConverted` | New. No test killed a node at the conversion, so [the check](check-of-0.8.0.md) did. |
+
+## Cheaper refreshes, bursts and ID tokens
+
+Read by a model that had written none of 9382b8a7, 97d387e7 to 538b4310, and 175afdd7. Where a bound or a policy had changed, the old one was tried on the new code. 06794bc4, 7f3f7ebb and 2a20ea7b change no test.
+
+| Test | As strict? |
+|---|---|
+| `Core.HoldsOnlyStrongRows…` | **Five times looser, as the product is.** The inner product now comes from the destinations' sums, and is off by 2.7e-5. A plain sweep in that order is off by 1.7e-5, and one that ends with time by 7e-8, so the cause is floats and not the books. The old 1e-5 is back for a solve of time on the same rows |
+| `Expiry.TakesOneSweep…` | **It had left the default policy,** under which a tenth of the window now expires with no sweep. The fit is then off by 0.0012 and not 0.0001, nearly all of it from the round before. It now runs under both policies, and counts the sweeps, which it never did. The price in rows is under [K8](bugs/K8.md#why-it-is-still-open) |
+| `Expiry.OfASmallPart…` | Yes. Rows and fit have the same bounds, over twice as many expiries. The sweep may come after 9 bins and not 5, which is the new policy |
+| `Layout.ACoreGives…` | Yes. With no memory for a search its slabs are as small as before, which it asserts |
+| `ALiftGivesTheLabels…` | Stricter. It has the same bound after a sweep and a half, as a lift does, and not after two |
+| `SettledRowsWait…`, `AHostThatIsNewInANewTimeBin…`, `WhatANewTeamForgot…` | **They had left the default policy,** and all fail under it: the scene's spare component lies in the open bin, so its changes are bursts. The scene now has a second service for that component, and they pass under the default with the same assertions. The third sends its client's cells one at a time, and still asserts that each mode has a wrong row first |
+| `Sift.Keeps…` | Yes. The policy only sets its verdicts, and the assertions are the same. It keeps that policy, since in the other scene 40 more cells are unsettled |
+| `AFullRefreshEndsBySolvingTheDestinations` | **It could have passed with no wrong row, or no sweep.** It now asserts both. It calls a whole refresh, which is nearer the product than the old call |
+| `IdToken.NeedsTheSignature…`, for HS256 | Stricter in one way: the provider lists the very secret, and the token is still refused. The secret is no longer the public key as PEM but as a JWK, which is the only form that the code now holds. It gains PS256 with a strong key and a weak one |
+| `test_hosts_rows_keep_up_with_a_stream` | **It was not:** the expected failure had become a pass under a second bound. It is back beside that case, with 60 checks where it had 15 |
+
+The rows for `Core`, the first `Expiry`, the three waiting tests and the refresh describe changes by this reader, which have had no second one.

@@ -181,9 +181,14 @@ TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
   };
   EXPECT_TRUE(is_strong(3'000'000));
   EXPECT_FALSE(is_strong(3'000'001));
-  const double inner = model.inner;
-  als.measure(model);
-  EXPECT_NEAR(inner / model.inner, 1, 5e-5);  // What floats may lose in a server's row.
+  const auto error_of_inner = [&] {
+    const double inner = model.inner;
+    als.measure(model);
+    return std::abs(inner / model.inner - 1);
+  };
+  EXPECT_LT(error_of_inner(), 5e-5);  // What floats may lose in a server's row.
+  als.solve_time(model);
+  EXPECT_LT(error_of_inner(), 1e-5);
 }
 
 TEST(LargeTensor, ARefreshClearsTheUncertaintyBeforeItEnds) {
@@ -423,21 +428,29 @@ TEST(OpenBins, AProbeTakesThePlaceOfALookUnlessTheyMayHoldACampaign) {
   EXPECT_EQ(replay.costs().looks.calls, 1);
 }
 
-TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindow) {
-  const SearchPolicy policy{.check = {.most_expiring = 0.5 / kHours}};
-  Replay replay({.settings = {.rank = 2, .search = &policy},
-                 .values = tensor::Values::kBinary,
-                 .retained_bins = kHours});
-  for (uint64_t hour = 0; hour < kHours; ++hour) replay.load(large_hour(hour));
-  refresh_now(replay);
-  const std::vector<ComponentId> ids = live_ids(replay.summary());
-  replay.round(large_hour(kHours));
-  refresh_now(replay);
-  EXPECT_EQ(need(replay.summary()), Need::kNothing);
-  EXPECT_EQ(live_ids(replay.summary()), ids);
-  EXPECT_EQ(replay.rows().count(kTime), kHours);
-  EXPECT_EQ(replay.summary().nonzeros, replay.members()[0].store.nonzeros());
-  EXPECT_NEAR(fit(replay.summary()), replay.exact_fit(), 1e-4);
+TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindowUnlessThePartIsSmall) {
+  for (const bool is_small : {false, true}) {
+    SearchPolicy policy;
+    if (!is_small) policy.check.most_expiring = 0.5 / kHours;
+    Replay replay({.settings = {.rank = 2, .search = &policy},
+                   .values = tensor::Values::kBinary,
+                   .retained_bins = kHours});
+    for (uint64_t hour = 0; hour < kHours; ++hour) replay.load(large_hour(hour));
+    refresh_now(replay);
+    replay.forget_costs();
+    const std::vector<ComponentId> ids = live_ids(replay.summary());
+    replay.round(large_hour(kHours));
+    const auto error = [&] { return std::abs(fit(replay.summary()) - replay.exact_fit()); };
+    const double inherited = is_small ? 1.1 * error() : 0;
+    refresh_now(replay);
+    EXPECT_EQ(replay.costs().sweeps.calls, is_small ? 0 : 1);
+    EXPECT_EQ(replay.summary().exact, !is_small);
+    EXPECT_EQ(need(replay.summary()), Need::kNothing);
+    EXPECT_EQ(live_ids(replay.summary()), ids);
+    EXPECT_EQ(replay.rows().count(kTime), kHours);
+    EXPECT_EQ(replay.summary().nonzeros, replay.members()[0].store.nonzeros());
+    EXPECT_LT(error(), inherited + 1e-4);
+  }
 }
 
 // Each client is away for a quarter of the hours, and the last ones have left after the third.

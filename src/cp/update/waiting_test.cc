@@ -44,8 +44,15 @@ void settle(Replay& replay) {
   flush_now(replay);
 }
 
-// The second component of grown() lies in its open bin, where two cells would be a burst.
-constexpr UpdatePolicy kPlainBursts{.usual_bin_share = 1};
+// Without this, the second component of grown() lies in its open bin, where two cells are a burst.
+tensor::Entries second_service() {
+  tensor::Entries entries(4);
+  for (uint64_t cell = 0; cell < 100 * 10 * kHours; ++cell) {
+    entries.append(
+        {key(70'000 + cell % 100), key(71'000 + cell / 100 % 10), key(7000), key(cell / 1000)}, 3);
+  }
+  return entries;
+}
 
 // The last hour is half full.
 Replay grown(size_t members, Settings settings = {},
@@ -136,7 +143,7 @@ TEST_P(WaitingTest, SourcesThatGetManyLateFlowsHaveTheirRows) {
 // That one cell adds a sixth to the source's row.
 TEST_P(WaitingTest, AHeavyCellOfAStrongSourceDoesNotWait) {
   constexpr uint64_t kSource = 1;
-  Replay replay = grown(GetParam(), {.update = &kPlainBursts});
+  Replay replay = grown(GetParam(), {}, second_service());
   send_parts(replay, 2);
   tensor::Entries heavy = service(kHours, 5);
   heavy.append({key(kSource), key(2), key(0), key(3)}, 90);
@@ -308,7 +315,11 @@ TEST_P(WaitingTest, AFullRefreshEndsBySolvingTheDestinations) {
   for (uint64_t src = 0; src < 5; ++src) weak.append({key(src), key(77'777), key(0), key(3)}, 3);
   Replay replay = grown(GetParam(), {}, weak);
   replay.load(weak);
+  const study::RowAccuracy before = replay.row_accuracy(1);
+  ASSERT_LT(before.right, before.strong);
+  replay.forget_costs();
   refresh_now(replay);
+  ASSERT_EQ(replay.costs().sweeps.calls, 1);
   const study::RowAccuracy rows = replay.row_accuracy(1);
   EXPECT_GT(rows.strong, kServers);
   EXPECT_EQ(rows.right, rows.strong);
@@ -353,7 +364,7 @@ TEST_P(WaitingTest, TheVictimsOfAScanHaveTheirRowsAfterEveryRoundWhileItFillsABi
 TEST_P(WaitingTest, SoHaveTheVictimsOfABotnet) { expect_rows_of_victims(GetParam(), 60); }
 
 TEST_P(WaitingTest, SettledRowsWaitWhileTimeAndTheSummaryKeepUp) {
-  Replay replay = grown(GetParam(), {.update = &kPlainBursts});
+  Replay replay = grown(GetParam(), {}, second_service());
   const Bytes rows = host_rows(replay);
   const Summary before = replay.summary();
   const double error = fit(before) - replay.exact_fit();
@@ -532,7 +543,7 @@ TEST_P(WaitingTest, AFullRefreshMakesAFlushObsolete) {
 }
 
 TEST_P(WaitingTest, AHostThatIsNewInANewTimeBinGetsItsRowWhileOthersWait) {
-  Replay replay = grown(GetParam(), {.update = &kPlainBursts});
+  Replay replay = grown(GetParam(), {}, second_service());
   send_parts(replay, 60);
   const Bytes rows = host_rows(replay);
   for (uint64_t part = 0; part < 10; ++part) replay.round(service(kHours + 1, part));
@@ -600,7 +611,8 @@ TEST_P(WaitingTest, ABatchOfMostlyNewHostsStartsNoWait) {
 }
 
 TEST(Sift, KeepsWhatIsNotSettledAndASampleThatStandsForTheRest) {
-  Replay replay = grown(1, {.update = &kPlainBursts});
+  const UpdatePolicy plain_bursts{.usual_bin_share = 1};
+  Replay replay = grown(1, {.update = &plain_bursts});
   Replay::Member& member = replay.members()[0];
   tensor::Entries batch = service(3, 0, 1);
   batch.append({key(99'999), key(2), key(0), key(3)}, 5);
@@ -756,8 +768,8 @@ TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
 
 // The changes give a client, a silent server and a silent port other rows.
 TEST_P(WaitingTest, WhatANewTeamForgotReachesTheRowsAtItsFirstFlushWithAllCells) {
-  const UpdatePolicy policy{.usual_bin_share = 1, .cheap_cells = 0};
-  Replay replay = grown(GetParam(), {.update = &policy});
+  const UpdatePolicy policy{.cheap_cells = 0};
+  Replay replay = grown(GetParam(), {.update = &policy}, second_service());
   tensor::Entries strays = service(kHours, 1);
   for (uint64_t src = 10'000; src < 10'030; ++src)
     strays.append({key(src), key(77'777), key(7777), key(3)}, 1);
