@@ -71,7 +71,7 @@ A swap looks up the runs that are newer than its file, and a merged run has the 
 - that of its fresh runs, if a small round brings it an eighth of the rows,
 - and the merge into its base that follows the second.
 
-All three now leave `Slab::late()` apart. In the test, the cells that count as changed fell from 150,000 to under 1,000. **The profile does not tell which merge it was, and three more runs did not meet any.** In the one that logged each swap, an hour was swapped 90 rounds after it had gone quiet.
+All three now leave `Slab::late()` apart. In the test, the cells that count as changed fell from 150,000 to under 1,000. **The profile does not tell which merge it was, and two more runs without the fix did not meet any,** so the saves of 169 and 194 ns with it prove nothing. In the one that logged each swap, an hour was swapped 90 rounds after it had gone quiet.
 
 **Wrong guesses:** a seal that conflicts and is tried again, and a file that is swapped in under millions of real changes. In that log the later changes were under 0.1% of each hour. The first fix left the spared runs fresh, which brought back the merge for each late row, and the older test caught it.
 

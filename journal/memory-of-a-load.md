@@ -48,6 +48,19 @@ The sum first came before every catch-up, also of small models. That one message
 `bench/heap.py` with `--window 100M --timed-hours 1 --seed 811027` on 32 quiet cores, once, with all four changes: **36.7 bytes a nonzero with the preload,** and 32.8 in the timed load. The profiled run before them had reached 4.2 GB, or about 42 by samples a second apart. So that run did not reach the 53 to 61, which were of an earlier build and four timed hours. The changes were not run apart there.
 The largest heap had 3,043 MB, of which 479 are the patterns, which are new since the first profile.
 
+## With patterns
+
+One run ended at 31.9 bytes a nonzero, where a build without patterns had 20.0. These are all of `bench --window 100M --timed-hours 3 --rate 450k --nodes 1 --threads 3 --seed 4477` under jemalloc's profiler, in turn, on six cores of a very busy machine:
+
+| | At the end | The timed load's peak | With the preload | Patterns keep, MB | A pass adds |
+|---|---|---|---|---|---|
+| 0.7.0 | 23.1 | 24.1 | 24.1 | | |
+| 36b999da | 30.1 | 30.1 | 30.2 | 720 | 300 |
+| With [smaller tables](patterns.md), twice | 24.3, 21.5 | 26.5, 25.4 | 26.6, 27.6 | 350, 310 | Up to 310 |
+
+**All of the growth was the patterns',** and half of it had been thought to lie elsewhere, because their rates and a pass were not counted. Rows and cells swing alike in both releases: the retained versions' rows between 200 and 800 MB, and cells between 150 and 700.
+The timed load is now 5 and 10% above 0.7.0. **With the preload it is 10 and 15%, so the tenth is still missed.** In the second run the largest heap was in the preload, when a pass met 800 MB of rows and 600 of cells. The next step would be a pass that keeps less than its 21 bytes for each cell of an hour.
+
 ## What is left
 
 - The changes that a flush has missed are still sifted at once, as are those of a refresh if rows are owed.
