@@ -100,11 +100,19 @@ TEST_P(Saving, VersionsResumeBeforeALostNodesOldBinsAreBack) {
       return !state().is_worker(node) && state().latest()->attempt == state().work.attempt;
     };
     ASSERT_TRUE(world().run_until(has_resumed, 10s, 100us));
+    EXPECT_EQ(cluster().marks()["restored the old periods of the lost tiles in s"], 0);
     EXPECT_EQ(cluster().marks()["copied the files of the lost tiles in s"], 0);
   }
   demand_progress(cluster(), clients(), all_but(lost));
   world().run_for(2s);
-  EXPECT_EQ(cluster().marks()["copied the files of the lost tiles in s"], 1);
+  EXPECT_EQ(cluster().marks()["restored the old periods of the lost tiles in s"], 1);
+  // That may have fetched all of these tiny files. A node is recovering until it has them.
+  EXPECT_LE(cluster().marks()["copied the files of the lost tiles in s"], 1);
+  for (const NodeId heir : all_but(lost)) {
+    EXPECT_FALSE(cluster().ask(heir, [](node::Node& node) {
+      EXPECT_FALSE(node.versions().view({})->staleness().recovering);
+    }));
+  }
   for (const NodeId node : lost) cluster().start(node);
 }
 
