@@ -4,7 +4,7 @@
 
 Three changes spent some of the promise's margin: [probes beside a look](probes-beside-looks.md), [a refresh in few passes](few-passes.md), and a calm open bin that is read ever more rarely (807d22f1). A model that wrote none of them judged 78f80478, which has all three.
 
-**Of 1,735 versions, 1 missed, with 0.9794 of the best refit.** 47 were under 0.99. The reported fit erred by 0.0023 at most. Release 0.7.0 has the same miss.
+**Of 1,835 versions, 1 missed, with 0.9794 of the best refit.** 47 were under 0.99. The reported fit erred by 0.0023 at most. Release 0.7.0 has the same miss.
 
 ## The method
 
@@ -22,28 +22,28 @@ The first three rows divide the versions, and the others overlap.
 
 | Versions | Runs | Count | Worst ratio to NumPy | To 0.7.0's refit |
 |---|---|---|---|---|
-| Over a million cells, with five looks or more in the run | 11 | 409 | 0.9844 | 0.9834 |
-| Over a million cells, resting mostly on full refreshes | 16 | 435 | **0.9794** | 0.9806 |
-| Smaller, where nearly every version has a full refresh | 11 | 891 | 0.9968 | 0.9891 |
-| Signed | 28 | 1,401 | **0.9794** | 0.9806 |
-| Nonnegative | 10 | 334 | 0.9926 | 0.9861 |
-| `log1p` | 27 | 673 | 0.9844 | 0.9825 |
-| Raw counts | 9 | 825 | **0.9794** | 0.9806 |
+| Over a million cells, with five looks or more in the run | 12 | 475 | 0.9844 | 0.9834 |
+| Over a million cells, resting mostly on full refreshes | 17 | 464 | **0.9794** | 0.9806 |
+| Smaller, where nearly every version has a full refresh | 12 | 896 | 0.9968 | 0.9891 |
+| Signed | 30 | 1,433 | **0.9794** | 0.9806 |
+| Nonnegative | 11 | 402 | 0.9911 | 0.9861 |
+| `log1p` | 29 | 770 | 0.9844 | 0.9825 |
+| Raw counts | 10 | 828 | **0.9794** | 0.9806 |
 | Binary | 2 | 237 | 0.9906 | 0.9896 |
 | Ranks 4 to 10 | 13 | 966 | **0.9794** | 0.9806 |
-| Rank 16 | 11 | 527 | 0.9906 | 0.9859 |
+| Rank 16 | 13 | 622 | 0.9906 | 0.9859 |
 | Ranks 32 to 64 | 13 | 240 | 0.9844 | 0.9825 |
-| Rank 128 | 1 | 2 | 1.0000 | 1.0000 |
-| Late rows, in new cells or old ones | 13 | 376 | 0.9844 | 0.9834 |
+| Rank 128 | 2 | 7 | 1.0000 | 1.0000 |
+| Late rows, in new cells or old ones | 16 | 474 | 0.9844 | 0.9834 |
 | Negative values that erase services | 3 | 238 | 0.9960 | 0.9948 |
 | A window that slides | 2 | 52 | 0.9936 | 0.9861 |
-| Scans that cross and creep | 12 | 964 | **0.9794** | 0.9806 |
-| Three nodes, with a join and with kills of the leader or all | 4 | 126 | 0.9972 | 0.9912 |
+| Scans that cross and creep | 12 | 966 | **0.9794** | 0.9806 |
+| Three nodes, with a join and with kills of the leader or all | 7 | 224 | 0.9911 | 0.9907 |
 | `large_fit` and `sudden_fit` | 6 | 84 | 0.9988 | 0.9928 |
 | Real logs, repeated at many sites | 1 | 1 |  | 0.9980 |
-| All | 38 | 1,735 | **0.9794** | 0.9806 |
+| All | 41 | 1,835 | **0.9794** | 0.9806 |
 
-The logs of the feeds had 2,101 probes, 457 of them beside a check, 306 looks and 1,890 full refreshes.
+The logs of the feeds had 2,271 probes, 517 of them beside a check, 351 looks and 1,925 full refreshes.
 Runs that were stopped for want of time are not counted: a nonnegative one of crossing scans at rank 32, and the only large one at rank 128. Two runs of `pinned_fit` pinned nothing before their feeds ended.
 
 ## Where the margin goes
@@ -56,7 +56,7 @@ Runs that were stopped for want of time are not counted: a nonnegative one of cr
 | The same at rank 48 (886017) | 0.9851 | That was one batch after the load, so the search itself had left 1.5% |
 
 The gate keeps 0.3 of the 2% for what a refresh leaves. In all four rows the search or the checks were blind to more than twice that. A look weighs each find against the weakest component, so it cannot see a gain that needs many components to move together.
-In the third row the refresh that followed took 17 s, and its random starts gained 0.45 of the allowance. We tried to add the last two rows' losses together, with seven more runs of that kind at ranks 16 to 64, and got no miss.
+In the third row the refresh that followed took 17 s, and its random starts gained 0.45 of the allowance. We tried to add the last two rows' losses together, with six more runs of that kind at ranks 16 to 64, and got no miss.
 
 **A wrong guess:** our first scenes left out services that were nearly as strong as those in the model. Such a pattern is decisive, so nearly every version had a full refresh and no run had a look. Looks decide only where a few services hold most of the energy.
 
