@@ -6,7 +6,6 @@ Each page has one decision: the problem, every option with its numbers, and what
 
 - [Where the time goes](where-the-time-goes.md)
 - [A rehearsal on 1,000 nodes](rehearsal-on-1000-nodes.md)
-- [Congestion that was taken for faults](congestion.md)
 - [What bounds one machine](one-machine.md)
 - [The work of a core in 0.6.0](work-per-core.md)
 - [Whether the gain is general](other-loads.md)
@@ -131,7 +130,6 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Bringing back a lost node's tiles](lost-tiles.md)
 - [Recovering only what a round needs](arrears.md)
 - [A recovery that does not depend on what is stored](recovery-at-any-size.md)
-- [Decoding once, for all readers](decoding-once.md)
 - [Noticing silence in a second](pulses.md)
 - [When a slow node is worth losing](slow-nodes.md)
 - [Judging a node by the work that it finishes](half-broken.md)
@@ -139,6 +137,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Writing through a long outage](long-outages.md)
 - [Bad links, overload and a slow node](under-stress.md)
 - [Nodes that leave and return](false-alarms.md)
+- [Congestion that was taken for faults](congestion.md)
+- [Decoding once, for all readers](decoding-once.md)
 
 ## Backups and upgrades
 

@@ -29,3 +29,15 @@ The longest single test is that of forgotten ids, at 240 s. The next gain would 
 One whole run failed although its tests and linters had passed, and only the end of its log was kept. That left the sanitizers' stage, whose 200 seeds all pass by themselves.
 A seed was taken for hung after 600 s by the clock, and the stage runs at the lowest priority. Seed 54 takes 83 s of processor time there, and the next longest 33 s. So it fails once it gets under a seventh of a core, and in two earlier runs the stage had taken 679 and 1,089 s.
 That is the likely cause, and we have not seen it happen. The limit is now 600 s of processor time, which catches any loop. We thought that a seed never waits for real time, but [it can](review-of-changed-tests.md#sites-limits-and-a-seeds-time), so one that is idle for two minutes is ended too. And a run now ends with the last lines of each stage that failed.
+
+## What a whole run found among the changes of a day
+
+Each had passed the tests that its author chose.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A crash in `HastyUpgrade`, seed 2 | Slices that were kept up outlived a store that had since lost its labels, so a draw read past their end | They are read again if the store has fewer labels than they have sums |
+| A batch of 100 rows cost 0.8 to 1.5 MB between nodes | Each pause began a search for patterns, whose bytes follow the open hours | So few entries wait for a pause of 45 s |
+| `test_a_small_replacement…` waited over 120 s for its first version, at a load of 300 | That refresh is one background thread on 330,000 dense rows. Alone, the test took 60 s of processor time, and 42 s before these changes, in one run each | The test runs after the C++ tests, with its limits as they were. The refresh's cost is open |
+
+The tests' folders also took 40 GB by the end of a run. Those of tests that pass are now deleted.

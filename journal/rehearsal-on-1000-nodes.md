@@ -29,7 +29,7 @@ The build was 32f204d9, on 100 machines of 2 virtual cores and 8 GB, with TLS. E
 - **999 nodes waited for one thread.** The first refresh, of 100,000 cells, took 37 s, of which the root computed for 21.
 - **A refused batch had first been sent on to its writer.** Each node that clients used sent 56 MB in two minutes.
 - **Large stripes go directly,** so each writer opened 2,500 connections. Others logged hundreds of "stream truncated", and writers "refused a connection: Bad file descriptor".
-- **After the cut,** the rows took 14 s and the other bins 13 s more. A recovery's team ended once, a second election followed, and then the gate waited 31 s for a refresh. The 510 nodes sent 80 GB in those 75 s, for a log of 68 MB.
+- **After the cut,** the rows took 14 s and the other bins 13 s more. A second election followed, and then the gate waited 31 s for a refresh. The 510 nodes sent 80 GB in those 75 s, for a log of 68 MB.
 
 ## The second question
 
@@ -52,3 +52,4 @@ It could be loaded, and then it collapsed, so there is no figure for a feed. The
 | A save | 1 | 43,667 | 43,905 | 44,741 | 99% | 7,161 and 183. The root |
 
 So on machines with no slack, two things turn slowness into a collapse: congestion is taken for a fault, and a recovery reads a hundred times what it needs.
+Both were then reproduced and mended in the simulation: see [congestion](congestion.md) and [decoding once](decoding-once.md). Neither change has run on separate machines.
