@@ -122,7 +122,7 @@ In the fourth row all measured rows were within 10%, and the reported fit within
 
 ## What stands in the way
 
-1. **Threads do not shorten a refresh.** On 32 quiet cores a sweep of 20M cells takes 0.45 to 0.75 s, about what one thread needs, and the core, the scouts and the inventory take 0.3 to 1 s each. Tries do run side by side at full speed, so the helpers wake. Page faults of fresh matrices and posting are suspects, and neither was measured. Time one MTTKRP there on 1, 4 and 32 threads first.
+1. **Threads do not shorten a refresh.** On 32 quiet cores a sweep of 20M cells takes 0.45 to 0.75 s, about what one thread needs, and the core, the scouts and the inventory take 0.3 to 1 s each. Tries do run side by side at full speed, so the helpers wake. Page faults of fresh matrices and posting are suspects, and neither was measured. [The causes were others](threads-of-a-refresh.md).
 2. **A cold start's long waits are a failed check and then two searches in a row.** The one that is under way was frozen before the pattern came. The next takes 3.3 s or more, and no stage is a third of that.
 3. **A calm refresh takes 70 to 135 ns a cell, and an 8-hour window needs one in most hours.** Its three passes and its labels are the rest of the way to 250, so that needs the fused pass, or a subtraction that is right for a component which is ending.
 4. **A team exchanges all keys three or four times in a refresh,** once for each `Layout`. Each took 0.65 s of 19 where a member had a label for every few cells.
