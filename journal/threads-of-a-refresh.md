@@ -46,3 +46,8 @@ In `bench --nodes 1 --seed 570113 --preload 10M --rate 1M --seconds 12`, later r
 1. **Each wake is dear on a virtual machine,** and a core's loops hold a few milliseconds of work. If an entry's cost has risen, raise `kWorthHelp`, or leave the foreground's helpers to the kernel.
 2. **`grow` takes 1.3 s of the 3.** It is a chain of small passes, and `by_fiber` makes five tables in a row on one thread.
 3. **A core has four runs,** so filtering it has four threads.
+
+## Not in the product yet
+
+The changes are b33275d4 and 2c7d2b05, and a later commit takes them out again. They alter how every loop wakes its helpers, and their cost in a steady feed was not known.
+On the quiet machine the kernel also used all 32 cores with no binding, so the first cause may show only on a busy one. `parallel_teams` should be timed without it.
