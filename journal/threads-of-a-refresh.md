@@ -50,4 +50,3 @@ In `bench --nodes 1 --seed 570113 --preload 10M --rate 1M --seconds 12`, later r
 ## Not in the product yet
 
 The changes are b33275d4 and 2c7d2b05, and a later commit takes them out again. They alter how every loop wakes its helpers, and their cost in a steady feed was not known.
-On the quiet machine the kernel also used all 32 cores with no binding, so the first cause may show only on a busy one. `parallel_teams` should be timed without it.
