@@ -29,6 +29,7 @@ std::vector<uint64_t> min_hashes(const Factor& factor) {
 // Blocks that may match have a signature in common.
 std::vector<uint64_t> signatures_of(uint64_t site, const Block& block) {
   std::vector<uint64_t> signatures;
+  signatures.reserve(block.anchors.size());
   for (const auto& [anchor, burst] : block.anchors) signatures.push_back(anchor.digest() + site);
   const std::vector<uint64_t> sources = min_hashes(block.factors[flows::kSrc]);
   for (const int mode : {flows::kDst, flows::kPort}) {
