@@ -353,3 +353,5 @@ Read by a model that had written none of 9382b8a7, 97d387e7 to 538b4310, and 175
 The rows for `Core`, the first `Expiry`, the three waiting tests and the refresh describe changes by this reader, which have had no second one.
 
 Nor has this one. `VersionsResumeBeforeALostNodesOldBinsAreBack` failed for seed 5, since restoring the old periods had fetched all of their tiny files, and no copy followed. It wanted one copy. It now wants one restoring, which must not come before the versions either, at most one copy, and no heir that still lacks a file. Its seeds and times are the same.
+
+A third model then read those two groups of changes. `Saving` is as strict: a read says `recovering` while its node lacks files, so the test still fails if the files come before the versions, or never. The others only add assertions, or return to the default policy.
