@@ -45,3 +45,15 @@ We first blamed the larger tensor for passes of 160 to 180 s. The small one take
 | The refusal of a spoofed flood | 55% | 50% |
 | A small replacement takes a batch | 55% | 19% |
 | A clone stops, which took 15 s both times | 38% | 38% |
+
+## A follower that looked late at a copy and truncate
+
+`RotationTest.AFollowerSendsEachRowOnceThroughOutages` failed once in a whole run, with one split row unsent and an error that said so. The test claimed to rotate as logrotate does, but it closed the log between the copy and the truncation, as a script does.
+If two writes then follow before the follower looks, it cannot tell whether one fell between the steps. It reports that one may have, as the manual says.
+
+| With looks 30 ms apart, and 40 ms between the readings of events | Runs that failed |
+|---|---|
+| The log is closed after its copy | 4 of 4, each with that error and one row |
+| It is held open through both steps, as by logrotate | 0 of 4 |
+
+The test now holds it open. Its seeds, times and assertions are the same.

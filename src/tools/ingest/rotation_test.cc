@@ -104,6 +104,15 @@ class RotationTest : public IngestTest {
     flush(buffer_.size() - below(20));
   }
 
+  // logrotate keeps the log open through both steps. Without that, a follower that gets no
+  // processor for a while cannot tell whether a write fell between them, and reports that one may
+  // have.
+  void copy_and_truncate(const fs::path& rotated) const {
+    std::fstream log(live(), std::ios::in | std::ios::out | std::ios::binary);
+    std::ofstream(rotated, std::ios::binary) << log.rdbuf();
+    fs::resize_file(live(), 0);
+  }
+
   // A file's time has steps of some milliseconds, and real rotations are further apart.
   void rotate() {
     grow();
@@ -113,8 +122,7 @@ class RotationTest : public IngestTest {
       close_log();
       open_log();
     } else {
-      fs::copy_file(live(), rotated);
-      fs::resize_file(live(), 0);
+      copy_and_truncate(rotated);
     }
     if (below(3) == 0) {
       std::ifstream file(rotated, std::ios::binary);
