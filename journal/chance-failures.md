@@ -57,3 +57,4 @@ If two writes then follow before the follower looks, it cannot tell whether one 
 | It is held open through both steps, as by logrotate | 0 of 4 |
 
 The test now holds it open. Its seeds, times and assertions are the same.
+A second reader found that no test then covered a line that a script's rotation splits. `AFollowerJoinsALineThatAScriptHasSplit` does, with the one later write that the follower can always account for. It passed 96 of 96 runs, 16 of them with such slow looks.

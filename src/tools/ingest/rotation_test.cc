@@ -220,6 +220,32 @@ TEST_F(RotationTest, AFollowerSendsEachRowOnceThroughOutages) {
   }
 }
 
+TEST_F(RotationTest, AFollowerJoinsALineThatAScriptHasSplit) {
+  for (uint32_t seed = 0; seed < seeds(); ++seed) {
+    SCOPED_TRACE(seed);
+    begin(seed);
+    plan_.paths = {live()};
+    plan_.follow = true;
+    stop_ = false;
+    Totals totals;
+    std::thread follower([&] { totals = run(cluster_); });
+    grow();
+    flush(buffer_.size());
+    await_rows(rows_);
+    grow();
+    std::this_thread::sleep_for(11ms);
+    fs::copy_file(live(), live().native() + ".1");
+    fs::resize_file(live(), 0);
+    std::this_thread::sleep_for(11ms);
+    close_log();  // With one write, no other can have come between the two steps.
+    await_rows(rows_);
+    stop_ = true;
+    follower.join();
+    ASSERT_EQ(difference(), "") << messages_;
+    ASSERT_EQ(totals.failed_files, 0) << messages_;
+  }
+}
+
 TEST_F(RotationTest, AReplacedCopyDoesNotSendTheFlowsThatWaitedInIt) {
   const std::string early = "ts,sa,da,sp,dp,pr\n1,::1,::2,40000,1,udp\n3,::2,::1,123,123,udp\n";
   plan_.follow = true;
