@@ -41,3 +41,6 @@ Each had passed the tests that its author chose.
 | `test_a_small_replacement…` waited over 120 s for its first version, at a load of 300 | That refresh is one background thread on 330,000 dense rows. Alone, the test took 60 s of processor time, and 42 s before these changes, in one run each | The test runs after the C++ tests, with its limits as they were. The refresh's cost is open |
 
 The tests' folders also took 40 GB by the end of a run. Those of tests that pass are now deleted.
+
+The next whole run found the root of a full cluster 0.5 MiB past its limit of 120. Its peak had risen from 112-114 MiB to 115-120. We guessed the search's core, and then the patterns: a core of half the size changed nothing, and neither did no patterns.
+The heap's peak was the same as before, and the mapped files had grown by 4 MB, which came with libcurl and cjose. A node now sets 6 MB more aside for its program, and the peak was 111 to 113 in eight runs.

@@ -214,6 +214,9 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
       []() -> size_t { return allocator_bytes() + tensor::Pages::mapped_bytes(); });
 }
 
+// The resident pages of libcurl, cjose and what they load, which a simulated node lacks.
+constexpr double kWebLibraryBytes = 6e6;
+
 [[noreturn]] void run(const Flags& flags) {
   spdlog::set_level(spdlog::level::from_str(flags.node.log_level()));
   const NodeKeys keys = NodeKeys::load(flags.node.credentials());
@@ -230,6 +233,7 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
   const std::string address = endpoint(name, peer_port);
 
   node::Options options = flags.node.options();
+  options.memory.empty_node_bytes += kWebLibraryBytes;
   options.keep_freed_pages = keep_freed_pages;
   options.use_large_pages = use_large_pages;
   options.allocator_bytes = allocator_bytes;
