@@ -108,3 +108,20 @@ Three nodes' profiles gave 8,200 to 10,800 ns an entry in the feed. This is the 
 So the median is 1.6 times 0.7.0's, against a target of 4. Seven tenths of the time is still background work. The preload's memory has grown by far more than the tenth that is allowed, for a cause that was [traced and removed later](memory-of-a-load.md).
 
 A cold start (`--seed 570113 --preload 10M --rate 1M --seconds 25`) had a p99 of 10.7, 4.0 and 11.2 s, with no refusal. [0.7.0 had](pace.md) 18 to 21 s on that seed.
+
+### After refreshes in few passes, and with patterns
+
+The same two commands, with the new seeds 930118 and 930117, on 29e4a275 and d00b4774. Every run passed its audit.
+
+| | 0.7.0 | d00b4774 |
+|---|---|---|
+| Thousands of entries/s a core | 200, 165, 171 | 333, 287, 232 |
+| Freshness p99, s | 1.02, 1.05, 1.68 | 0.74, 0.71, 0.73 |
+| The preload, M entries/s | 3.1, 1.2, 3.8 | 7.7, 5.5, 4.2 |
+| Peak memory in the timed load, bytes a nonzero | 26, 28, 26 | **32, 33, 34** |
+| The same with the preload | 28, 29, 26 | **32, 39, 36** |
+| The cold start's p99, s | 15.9, 22.9, 17.7 | 3.1, 2.3, 3.6 |
+| Its refusals | 871, 2,000, 1,037 | None |
+
+The median is 1.7 times 0.7.0's, against a target of 4, and seven tenths of the time is still background work. The host withheld 98 s of processor time from the last run.
+Memory is 29% above 0.7.0's by the medians. [With three threads](memory-of-a-load.md#with-patterns) it was 10 to 15%, all of it the patterns', and the rest has not been traced.
