@@ -53,3 +53,8 @@ It could be loaded, and then it collapsed, so there is no figure for a feed. The
 
 So on machines with no slack, two things turn slowness into a collapse: congestion is taken for a fault, and a recovery reads a hundred times what it needs.
 Both were then reproduced and mended in the simulation: see [congestion](congestion.md) and [decoding once](decoding-once.md). Neither change has run on separate machines.
+
+## The third question
+
+**With congestion no longer taken for faults, do 1,000 nodes hold a load, at what rate, and how fresh is a feed on them?** The answer sizes the full run.
+The rig has as many cores as before, in 25 machines of 8, so that the leader, the root and the writers can use the cores that their neighbours leave idle.
