@@ -87,6 +87,15 @@ def test_patterns_keep_their_ids_through_failures_and_a_backup(start_cluster: St
     goes_on(other, 8)
 
 
+def test_a_pattern_leaves_with_the_version_that_expires_its_hours(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, "--retain-hours", 6)
+    assert put(cluster, "p/0", usual(range(6)) + ATTACKS).status == 200
+    await_sources(cluster, SCANNER, GUESSER, WORM)
+    assert put(cluster, "p/1", usual(range(6, 11))).status == 200
+    eventually("the window to move", lambda: bool(latest(cluster)["window_start"] == FIRST_HOUR + 5 * 3600))
+    assert set(by_source(patterns(cluster))) == {WORM}
+
+
 def test_a_bound_token_sees_only_its_sites_part(secured: Secured) -> None:
     cluster = secured.cluster
     table = "network,site\n198.51.100.0/25,north\n198.51.100.128/25,south\n"
