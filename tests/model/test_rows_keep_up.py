@@ -18,6 +18,7 @@ K8 = pytest.mark.xfail(reason="rows lag where many services come and go", raises
     [
         ("classic", 78, {WITHIN_A_TENTH: 0.99}),
         ("many-campaigns", 7131, {OR_OF_THEIR_TRAFFIC: 0.9998}),
+        ("many-campaigns", 7131, {WITHIN_A_TENTH: 0.975}),
         pytest.param("many-campaigns", 7131, {WITHIN_A_TENTH: 0.99}, marks=K8),
     ],
 )

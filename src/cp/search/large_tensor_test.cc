@@ -431,7 +431,7 @@ TEST(OpenBins, AProbeTakesThePlaceOfALookUnlessTheyMayHoldACampaign) {
 TEST(Expiry, TakesOneSweepAndLeavesAnExactModelOfTheWindowUnlessThePartIsSmall) {
   for (const bool is_small : {false, true}) {
     SearchPolicy policy;
-    if (!is_small) policy.check.most_expiring = 0.5 / kHours;
+    if (is_small) policy.check.most_expiring = 1.5 / kHours;
     Replay replay({.settings = {.rank = 2, .search = &policy},
                    .values = tensor::Values::kBinary,
                    .retained_bins = kHours});
