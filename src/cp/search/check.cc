@@ -236,6 +236,7 @@ class Checker {
   }
 
   void judge_look(Look found) {
+    verdict_.accounts = summary_.accounts;  // The probe that called for it has seen less.
     watch_.figures = {.looked = summary_.accounts.now,
                       .rivals = std::move(found.rivals.energies),
                       .holes = std::move(found.rivals.holes),

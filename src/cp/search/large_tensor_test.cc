@@ -257,6 +257,37 @@ TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
   EXPECT_NEAR(predicted(replay, {key(2'000'002), key(7), key(25), key(kHours - 1)}), 1, 0.01);
 }
 
+// An earlier look has missed an old scan, which no probe of the open bin can see.
+TEST(Look, ThatFailsUndoesTheVerdictOfTheProbeBeforeIt) {
+  Replay replay = large_tensor(1, 3);
+  refresh_now(replay);
+  Replay::Member& member = replay.members()[0];
+  replay.round(scan(2'000'002, 25, 100'000));
+  Accounts& accounts = member.model.summary.accounts;
+  accounts.checked = accounts.now;
+  accounts.swept.changed = accounts.now.changed;
+  accounts.swept.drift = accounts.now.drift;
+  Watch watch = *member.model.watch;
+  watch.figures.looked = accounts.now;
+  member.model.watch = std::make_shared<const Watch>(watch);
+  replay.round(noise(1000, kHours, 400'000, 100));
+
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  for (const bool looks : {false, true}) {
+    const SearchPolicy policy{.check = {.most_suspected = looks ? -1 : HUGE_VAL}};
+    const Context context{
+        team, placement, {.rank = 3, .factors = tested_kind(), .search = &policy}};
+    const Checked checked =
+        check_model(context, member.model, member.store.cells(), member.recent.back(), 1);
+    ASSERT_EQ(checked.has_looked, looks);
+    const Model after = with_check(member.model, checked);
+    EXPECT_EQ(after.summary.accounts.checked.changed,
+              (looks ? accounts.checked : accounts.now).changed);
+    EXPECT_EQ(can_check(after), !looks);
+  }
+}
+
 // Some flows of ten scanners in one hour. All of them have 1.2 times the weakest component's
 // energy.
 tensor::Entries campaign(uint64_t hour, uint64_t first_percent, uint64_t end_percent) {
