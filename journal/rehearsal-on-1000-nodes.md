@@ -58,3 +58,28 @@ Both were then reproduced and mended in the simulation: see [congestion](congest
 
 **With congestion no longer taken for faults, do 1,000 nodes hold a load, at what rate, and how fresh is a feed on them?** The answer sizes the full run.
 The rig has as many cores as before, in 25 machines of 8, so that the leader, the root and the writers can use the cores that their neighbours leave idle.
+
+They held the load, outlived a real fault, and could not keep a feed fresh. The build was 722f9a4c, each node had four threads, and the run took 48 core-hours, of which we wasted about ten on a wrong flag and on a benchmark that waited for a load that we had cut short.
+
+| Time, s | What happened |
+|---|---|
+| 0 to 10 | The first version, after 608 refusals. With one thread it had taken 60 s |
+| 10 to 140 | 640M entries, at 8.5M a second at best and 120 bytes an entry. The machines were half idle |
+| 140 | One machine had lost 53 to 65% of its time to its host, and its 40 nodes were left out. No other node was |
+| 140 to 320 | Two attempts, a replay of 14 GB of log and a refresh. Then came version 2, with 920M cells. No leader was lost |
+| 330 to 400 | A refresh with no feed, which took 69 s and sent 130 GB |
+| 600 to 715 | 1.5M entries/s were offered, with 400 readers. **The cluster took 0.65M,** in rounds of 4 to 8 s, and refused batches for 30 s of another refresh |
+
+| Phase of the feed | Runs | Half done, ms | 90% | The last | Waiting for other nodes | Own work of the busiest and the median node, ms |
+|---|---|---|---|---|---|---|
+| Jobs that end before a round | 25 | 627 | 660 | 806 | 91% | 147 and 22 |
+| Delivery | 25 | 385 | 427 | 596 | 90% | 333 and 0 |
+| The model's step | 25 | 1,335 | 1,359 | 1,477 | 93% | 424 and 55 |
+| A check | 20 | 2,690 | 2,746 | 2,940 | 96% | 1,141 and 57 |
+| A flush | 7 | 6,511 | 6,549 | 6,688 | 94% | 1,485 and 299 |
+
+- **Bytes bound it, and not cores.** The machines' links gave about 100 MB/s each, through tunnels that cost as much processor time as the nodes. Jobs sent 359 GB and rounds 81.
+- **The feed was thirty times too fast for its tensor,** which was also in its first hour. So flushes and refreshes, which follow the share that has changed, came thirty times as often as at full size.
+- **The slow machine's nodes were most often last,** also after they were taken back.
+
+So the full run gets many small machines, whose links add up, and a feed in the target's ratio to its tensor.
