@@ -202,7 +202,8 @@ struct Policy {
   uint64_t most_quickly_counted_cells = 1'000'000;  // Of a source. A tile has its share of that,
   uint64_t least_quickly_counted_cells = 16'384;    // or so many.
   Duration quick_interval = 2s;
-  size_t most_targets = 16384;  // Suspected of beacons, in one message.
+  size_t most_estimated = 1 << 16;  // Of the destinations that are suspected of beacons, at once,
+  size_t most_targets = 16384;      // and of those that the estimates leave open.
 
   // A survey of beacons judges the destination of a fibre that has reached so many flows in three
   // bins, for so many bins.

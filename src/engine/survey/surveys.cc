@@ -131,7 +131,8 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
     team.gather(true);
     return deep;
   };
-  deep_ = Job<Deep>(attempt, job_number, std::move(survey));
+  deep_ =
+      Job<Deep>(attempt, job_number, std::move(survey), Priority::kBackground, Work::kMostlyOnRoot);
 }
 
 std::optional<Surveys::Deep> Surveys::take_deep(const Attempt& attempt) {
@@ -182,7 +183,8 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
     }
     return outcome;
   };
-  quick_ = Job<Outcome>(attempt, job_number, std::move(survey), Priority::kNormal);
+  quick_ =
+      Job<Outcome>(attempt, job_number, std::move(survey), Priority::kNormal, Work::kMostlyOnRoot);
 }
 
 SurveyState Surveys::state() const {

@@ -92,9 +92,9 @@ Surveyed QuickSurveyor::survey(Team& team, const tensor::CellStore& store,
   watch(changes, store, terms);
   const bool recounts = team.is_root() && deep && !deep->scope.is_full();
   // All members count each suspect, since any may hold a part of it.
-  Turn turn = take_turn(team, waiting_, kPolicy.most_tripped,
+  Turn turn = take_turn(team, waiting_, kPolicy.most_tripped / team.size(),
                         recounts ? take_listed(book) : std::set<Key>());
-  has_suspects_left_ = !turn.is_last;
+  has_suspects_left_ = turn.left > 0;
   ScanSurvey::Result counted = count(team, store, turn.hosts, terms);
 
   const std::vector<Key>& too_large = counted.abandoned;

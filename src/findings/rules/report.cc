@@ -22,17 +22,17 @@ void Scans::add(Scans other) {
   found = std::move(kept);
 }
 
-Turn take_turn(Team& team, std::vector<Key>& waiting, size_t most, std::set<Key> listed) {
-  const size_t share = std::min(waiting.size(), std::max<size_t>(most / team.size(), 16));
+Turn take_turn(Team& team, std::vector<Key>& waiting, size_t own, std::set<Key> listed) {
+  const size_t share = std::min(waiting.size(), std::max<size_t>(own, 16));
   const auto end = waiting.begin() + static_cast<ptrdiff_t>(share);
-  const Turn mine{{waiting.begin(), end}, end == waiting.end()};
+  const Turn mine{{waiting.begin(), end}, waiting.size() - share};
   waiting.erase(waiting.begin(), end);
-  bool is_last = true;
+  uint64_t left = 0;
   for (const Turn& turn : team.gather(mine)) {
     listed.insert(turn.hosts.begin(), turn.hosts.end());
-    is_last &= turn.is_last;
+    left += turn.left;
   }
-  return team.agree(Turn{{listed.begin(), listed.end()}, is_last});
+  return team.agree(Turn{{listed.begin(), listed.end()}, left});
 }
 
 std::set<Key> listed_hosts(const Book& book, bool beacons) {

@@ -24,6 +24,7 @@ struct Terms {
   uint64_t piece_cells = 1 << 19;         // A source with more in a tile is read in parts.
   int64_t most_reread_cells = 5'000'000;  // At each expiry. See BusyHosts.
   uint64_t most_nominees = 1 << 16;       // Of one source. More are measured in another way.
+  uint64_t most_ports_of_all = 1 << 20;   // In the outlines that go to the root. Likewise.
 
   // A source with so many cells on a worker is not read whole again for a few changes.
   uint64_t least_amended_cells = 100'000;
@@ -70,12 +71,12 @@ T sum(Team& team, const T& mine) {
 // The hosts that all members count next.
 struct Turn {
   std::vector<Key> hosts;  // Ascending.
-  bool is_last = true;     // No member has any left waiting.
+  uint64_t left = 0;       // That all members have waiting, some of them alike.
 };
 
-// Collective. Takes about `most` hosts from the fronts of all members' `waiting`, and adds the
-// root's `listed`.
-Turn take_turn(Team& team, std::vector<Key>& waiting, size_t most, std::set<Key> listed);
+// Collective. Takes hosts from the fronts of all members' `waiting`, of this one's about `own`, and
+// adds the root's `listed`.
+Turn take_turn(Team& team, std::vector<Key>& waiting, size_t own, std::set<Key> listed);
 
 // The sources of the scans that the book lists, or the destinations of its beacons.
 std::set<Key> listed_hosts(const Book& book, bool beacons);

@@ -194,6 +194,57 @@ TEST(Census, FindsTheSameIfASourceHasTooManyNominees) {
   }
 }
 
+TEST(Census, FindsTheSameIfThePortsOfASharedSourceAreDealtOut) {
+  Traffic traffic = busy_day(1000);
+  for (uint32_t step = 0; step < 24; ++step) traffic.entries.append(proxy_step(step).entries);
+  for (uint32_t i = 0; i < 200; ++i)
+    traffic.add(i < 20 ? kAttacker : ipv4(9000 + i / 20), ipv4(0x0a200000 + 9 * i), 3389, 0);
+  Traffic scattered;
+  for (uint32_t i = 0; i < 3000; ++i)
+    scattered.add(kAttacker, ipv4(mix(i)), i < 2500 ? 23 : 30'000 + i, 0);
+  for (const Traffic* it : {&traffic, &scattered}) {
+    SoloTeam alone;
+    const std::vector<Finding> expected = sorted(full_survey(alone, it->store()));
+    ASSERT_FALSE(expected.empty());
+    for (const size_t members : {1, 3, 8}) {
+      study::run_team(members, [&](Team& team) {
+        CellStore store = it->store();
+        store.recut(tiles_of(team));
+        const Surveyed dealt = DeepSurveyor().survey_all(team, store, {}, {.most_ports_of_all = 0});
+        if (team.is_root()) EXPECT_EQ(sorted(dealt), expected) << members;
+      });
+    }
+  }
+}
+
+// Each of 64 sources is cut in two, and has too many nominees and ports. Each of the first member's
+// destinations has a steady caller, and all members call a thousand others.
+TEST(Census, TakesFewStepsHoweverManySourcesAndSuspectsALargeTeamHas) {
+  constexpr uint32_t kMembers = 64;
+  const auto member = [&](Team& team) {
+    Traffic traffic;
+    std::vector<Range> tiles;
+    for (const size_t half : {0, 1}) {
+      const Key source = ipv4(1 + (team.seat() + half) % kMembers);
+      const Position first = slice_of(source).first + (half << 31);
+      tiles.push_back({first, first + (1U << 31) - 1});
+      for (uint32_t i = 0; i < 2000; ++i) traffic.add(source, ipv4(mix(i % 20)), i, 0, 20);
+    }
+    const Key caller = ipv4(1000 + team.seat());
+    tiles.push_back(slice_of(caller));
+    for (uint32_t i = 0; i < (team.is_root() ? 60'000 : 1000); ++i)
+      traffic.add_calls(caller, ipv4(mix(100 + i)), {12, 12, 12});
+    std::ranges::sort(tiles);
+    CellStore store = traffic.store();
+    store.recut(tiles);
+    const Surveyed surveyed =
+        DeepSurveyor().survey_all(team, store, {}, {.most_nominees = 0, .most_ports_of_all = 0});
+    if (!team.is_root()) return;
+    EXPECT_EQ(std::ranges::count(surveyed.findings, Kind::kPortScan, &Packed::kind), kMembers);
+  };
+  EXPECT_LT(study::run_team(kMembers, member).collectives, 64);
+}
+
 TEST(Census, SeesALargeSourceTurnIntoAScatteredScan) {
   Traffic traffic;
   for (uint32_t i = 0; i < 24'000; ++i)

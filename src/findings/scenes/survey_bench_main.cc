@@ -36,6 +36,34 @@ int64_t peak_megabytes() {
   return usage.ru_maxrss / 1000;
 }
 
+// Counts what one member does on a team.
+class CountingTeam final : public Team {
+ public:
+  explicit CountingTeam(Team& team) : Team(team.members(), team.seat()), team_(team) {}
+
+  std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override {
+    ++exchanges;
+    for (const Bytes& it : outgoing) sent += it.size();
+    return team_.exchange(std::move(outgoing));
+  }
+  Bytes reduce(Bytes mine, Merge merge) override {
+    ++round_trips;
+    return team_.reduce(std::move(mine), [&](Bytes earlier, Bytes later) {
+      merged += later.size();
+      return merge(std::move(earlier), std::move(later));
+    });
+  }
+  Bytes broadcast(Bytes value) override { return team_.broadcast(std::move(value)); }
+
+  uint64_t exchanges = 0;
+  uint64_t round_trips = 0;
+  uint64_t sent = 0;  // Bytes, in exchanges.
+  uint64_t merged = 0;
+
+ private:
+  Team& team_;
+};
+
 class Bench {
  public:
   Bench(const generator::Spec& spec, size_t workers, size_t proxy_tiles)
@@ -80,12 +108,17 @@ class Bench {
     if (team.is_root()) report(stream_.spec().entries / 4, "an entry of the last quarter");
     if (team.is_root()) fmt::print("before a full survey: {} MB at most\n", peak_megabytes());
     deeply.adopt(quickly.busy());
-    time(team, "a full survey", [&] { deeply.survey_all(team, store, {}); });
-    if (team.is_root()) fmt::print("after it: {} MB\n", peak_megabytes());
+    CountingTeam counted(team);
+    time(team, "a full survey", [&] { deeply.survey_all(counted, store, {}, terms_); });
+    if (team.is_root()) {
+      fmt::print("after it: {} MB\n", peak_megabytes());
+      fmt::print("its root merged {:.1f} MB in {} steps, and sent {:.1f} MB in {} exchanges\n",
+                 counted.merged / 1e6, counted.round_trips, counted.sent / 1e6, counted.exchanges);
+    }
     const tensor::Cells few =
         store.apply(own(team, stream_.batches() - 1, stream_.batches(), 100), ++stamp);
     time(team, "a full survey after 100 entries",
-         [&] { deeply.survey_all(team, store, {}, {}, &few); });
+         [&] { deeply.survey_all(team, store, {}, terms_, &few); });
   }
 
   uint64_t cells() const { return stream_.cells_before(stream_.batches()); }
@@ -156,6 +189,8 @@ class Bench {
 
   const generator::Stream stream_;
   const size_t workers_;
+  // The nodes of a large cluster are small, and give surveys the least memory.
+  const Terms terms_{.memory_bytes = workers_ > 16 ? 32 << 20 : UINT64_MAX};
   const std::unique_ptr<generator::Script> proxy_script_;
   std::vector<Position> cuts_{0};  // Where each tile starts. They go to the members in turn.
   std::barrier<> meeting_;

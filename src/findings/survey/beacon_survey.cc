@@ -22,8 +22,7 @@ constexpr size_t kMostKeptCallers = 4096;
 using Lonely = std::set<std::pair<Key, uint64_t>>;  // Destinations, each with a circle.
 
 // Puts each moving timer in the place of those of its fibres.
-void add_moving(ByHost<Addresses> candidates, const Lonely& lonely, const Terms& terms,
-                std::vector<Beacon>& beacons) {
+void add_moving(ByHost<Addresses> candidates, const Terms& terms, std::vector<Beacon>& beacons) {
   std::map<std::pair<Key, Key>, size_t> places;
   for (const Beacon& it : beacons)
     places.emplace(std::pair(it.destination, it.port), places.size());
@@ -34,8 +33,7 @@ void add_moving(ByHost<Addresses> candidates, const Lonely& lonely, const Terms&
                       [&](const Track& it) { return std::pair(endpoint(it), !it.is_listed); });
     tracks.all.erase(std::ranges::unique(tracks.all, {}, endpoint).begin(), tracks.all.end());
     std::erase_if(tracks.all, [&](const Track& it) {
-      return !lonely.contains({it.destination, circle_of(source, it.destination)}) ||
-             terms.known_good.excuses_call(source, it.destination, it.port);
+      return terms.known_good.excuses_call(source, it.destination, it.port);
     });
     for (auto& [addresses, port, timer] : moving_timers(source, tracks.all, terms.bin_seconds)) {
       std::vector<Key> destinations(addresses.size());
@@ -103,6 +101,29 @@ uint64_t most_callers(const TargetCounts& counts, const Verdict& verdict) {
   return callers;
 }
 
+Lonely lonely_among(const ByHost<TargetCounts>& all) {
+  Lonely lonely;
+  for (const auto& [destination, counts] : all.values) {
+    for (const auto& [circle, calls] : counts.by_circle) {
+      if (calls.steady + calls.strangers <= kPolicy.most_fibres_of_address)
+        lonely.emplace(destination, circle);
+    }
+  }
+  return lonely;
+}
+
+// Of some destinations, in their order. There is none of one that no member knows.
+struct Estimates {
+  std::vector<std::optional<CallerCounter::Estimate>> all;
+
+  void add(const Estimates& other) {
+    all.resize(std::max(all.size(), other.all.size()));
+    for (size_t i = 0; i < other.all.size(); ++i) {
+      if (other.all[i]) (all[i] ? *all[i] : all[i].emplace()).add(*other.all[i]);
+    }
+  }
+};
+
 }  // namespace
 
 // One call of judge().
@@ -112,13 +133,41 @@ struct BeaconSurvey::Run {
   CallerCounter& callers;
   bool are_estimates_current;
   Result result;
-  Lonely lonely;
+  Lonely lonely;  // Every member has it.
   uint64_t room = kPolicy.most_callers_of_all;
 
+  // The root's destinations that may have a beacon, with the calls of those that need no reading.
+  std::map<Key, std::optional<Calls>> unsettled;
+
+  // Collective. Settles the destinations that are crowded and have no sure caller.
+  void estimate(std::span<const Key> destinations) {
+    Estimates mine;
+    mine.all.reserve(destinations.size());
+    for (const Index it : reader.store.indexes_of(kDst, destinations)) {
+      const bool is_known = it < reader.labels[kDst].size();
+      mine.all.push_back(is_known ? std::optional(callers.estimate(it)) : std::nullopt);
+    }
+    const Estimates estimates = sum(team, mine);
+    for (size_t i = 0; i < std::min(estimates.all.size(), destinations.size()); ++i) {
+      const auto& it = estimates.all[i];
+      if (it && (it->needs_reading || !it->calls.is_crowded())) {
+        unsettled[destinations[i]] = std::nullopt;
+      } else if (it && are_estimates_current && it->calls.sure > 0) {
+        unsettled[destinations[i]] = it->calls;
+      }
+    }
+  }
+
   // Collective. A source's candidates all come in one turn.
-  void add_moving_in_turns(const ByHost<Addresses>& mine) {
+  void add_moving_in_turns(ByHost<Addresses> mine) {
     uint64_t tracks = 0;
-    for (const Addresses& it : std::views::values(mine.values)) tracks += it.all.size();
+    for (auto& [source, own] : mine.values) {
+      std::erase_if(own.all, [&](const Track& it) {
+        return !lonely.contains({it.destination, circle_of(source, it.destination)});
+      });
+      tracks += own.all.size();
+    }
+    std::erase_if(mine.values, [](const auto& it) { return it.second.all.empty(); });
     const std::vector all = team.gather(tracks);
     const uint64_t turns =
         team.agree((std::reduce(all.begin(), all.end()) + kPolicy.most_tracks_of_all - 1) /
@@ -128,7 +177,7 @@ struct BeaconSurvey::Run {
       for (const auto& it : mine.values) {
         if (hash(it.first) % turns == turn) some.values.insert(it);
       }
-      add_moving(sum(team, some), lonely, reader.terms, result.beacons);
+      add_moving(sum(team, some), reader.terms, result.beacons);
     }
   }
 
@@ -138,10 +187,6 @@ struct BeaconSurvey::Run {
     for (const auto& [destination, counts] : all.values) {
       if (const Verdict verdict = counts.judge(); !verdict.bars.empty())
         by_size.emplace(most_callers(counts, verdict), std::pair(destination, verdict));
-      for (const auto& [circle, calls] : counts.by_circle) {
-        if (calls.steady + calls.strangers <= kPolicy.most_fibres_of_address)
-          lonely.emplace(destination, circle);
-      }
     }
     std::map<Key, Verdict> verdicts;
     for (const auto& [size, it] : by_size) {
@@ -232,22 +277,25 @@ ByHost<Flocks> BeaconSurvey::gather(const FibreReader& reader, const CallerCount
   return mine;
 }
 
-void BeaconSurvey::judge_turn(Run& run, std::span<const Key> destinations) {
-  ByHost<CallerCounter::Estimate> estimates;
-  for_each_known(run.reader, destinations,
-                 [&](Key it, Index index) { estimates.values[it] = run.callers.estimate(index); });
+// Collective. Returns whether the root has any destinations left.
+bool BeaconSurvey::judge_turn(Run& run) {
   ByHost<TargetCounts> counts;
-  std::vector<Key> open;
-  for (const auto& [destination, it] : sum(run.team, estimates).values) {
-    if (it.needs_reading || !it.calls.is_crowded()) {
-      open.push_back(destination);
-    } else if (run.are_estimates_current) {
-      counts.values[destination] = {{{0, it.calls}}};
+  Turn turn;
+  for (size_t i = 0; i < kPolicy.most_targets && !run.unsettled.empty(); ++i) {
+    const auto it = run.unsettled.extract(run.unsettled.begin());
+    if (const std::optional<Calls>& calls = it.mapped()) {
+      counts.values[it.key()] = {{{0, *calls}}};
+    } else {
+      turn.hosts.push_back(run.result.read.emplace_back(it.key()));
     }
   }
-  std::ranges::copy(open, std::back_inserter(run.result.read));
-  counts.add(sum(run.team, count(run.reader, run.callers, run.team.agree(open))));
-  const std::map<Key, Verdict> verdicts = run.team.agree(run.verdicts_of(counts));
+  turn.left = run.unsettled.size();
+  turn = run.team.agree(turn);
+  counts.add(sum(run.team, count(run.reader, run.callers, turn.hosts)));
+  const std::pair own(run.verdicts_of(counts),
+                      run.are_estimates_current ? lonely_among(counts) : Lonely());
+  auto [verdicts, lonely] = run.team.agree(own);
+  run.lonely.merge(lonely);
   for (auto& [destination, flocks] :
        sum(run.team, gather(run.reader, run.callers, verdicts)).values) {
     const Verdict& verdict = verdicts.at(destination);
@@ -259,6 +307,7 @@ void BeaconSurvey::judge_turn(Run& run, std::span<const Key> destinations) {
       }
     }
   }
+  return turn.left > 0;
 }
 
 // The suspects go to the root in turns, so that no message is large.
@@ -270,15 +319,21 @@ BeaconSurvey::Result BeaconSurvey::judge(Team& team, const FibreReader& reader,
     for (const Track& track : tracks.all) waiting.push_back(track.destination);
   }
   make_distinct(waiting);
+  // Members suspect much the same ones. Each begins elsewhere, or a turn would get few in all.
+  size_t own = kPolicy.most_estimated / team.size();
+  if (waiting.size() > own)
+    std::ranges::rotate(waiting, waiting.begin() + waiting.size() * team.seat() / team.size());
+  bool has_any = false;
   for (bool is_last = false; !is_last;) {
-    const Turn turn =
-        take_turn(team, waiting, kPolicy.most_targets, std::exchange(suspects.listed, {}));
-    is_last = turn.is_last;
+    const Turn turn = take_turn(team, waiting, own, std::exchange(suspects.listed, {}));
     std::erase_if(waiting, [&](Key it) { return std::ranges::binary_search(turn.hosts, it); });
-    if (!turn.hosts.empty()) judge_turn(run, turn.hosts);
+    if (!turn.hosts.empty()) run.estimate(turn.hosts);
+    has_any |= !turn.hosts.empty();
+    is_last = turn.left == 0;
+    if (!is_last) own = kPolicy.most_estimated * waiting.size() / turn.left + 1;
   }
-  if (suspects.are_estimates_current) run.add_moving_in_turns(suspects.moving);
-  std::ranges::sort(run.result.read);
+  while (has_any) has_any = judge_turn(run);
+  if (suspects.are_estimates_current) run.add_moving_in_turns(std::move(suspects.moving));
   return std::move(run.result);
 }
 

@@ -45,7 +45,7 @@ class BeaconSurvey {
                              std::span<const Key> destinations);
   ByHost<Flocks> gather(const FibreReader& reader, const CallerCounter& callers,
                         const std::map<Key, Verdict>& verdicts);
-  void judge_turn(Run& run, std::span<const Key> destinations);
+  bool judge_turn(Run& run);
 
   std::map<Key, Known> known_;
   size_t kept_ = 0;  // The callers that those have got.

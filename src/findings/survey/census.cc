@@ -272,10 +272,9 @@ Census::Found Census::judge(Team& team, const FibreReader& reader) {
   ScanSurvey::Result counted = scans_.finish(team, {reader, busy_});
   Found found{std::move(counted.scans)};
   std::map<Key, Leads> leads;
-  for (const auto& [source, it] : counted.shared.values) {
-    leads[source] = it.outline.leads();
-    if (auto own = moving_candidates(source, it.addresses.all, reader.terms.bin_seconds);
-        !own.empty())
+  for (const auto& [source, it] : counted.shared.values) leads[source] = it.outline.leads();
+  for (const auto& [source, it] : counted.addresses.values) {
+    if (auto own = moving_candidates(source, it.all, reader.terms.bin_seconds); !own.empty())
       found.moving.values[source] = {std::move(own)};
   }
   found.scans.add(distributed_scans(team, reader, leads));

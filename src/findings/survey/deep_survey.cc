@@ -54,9 +54,11 @@ Surveyed DeepSurveyor::survey_all(Team& team, const tensor::CellStore& store, co
     recounts_ = {};
     return {.scope = {std::vector<Key>()}};
   }
-  DeltaTeam for_sources(team, messages_[0]);
-  DeltaTeam for_beacons(team, messages_[1]);
-  DeltaTeam for_held(team, messages_[2]);
+  // A member also remembers the messages of up to ten others.
+  const size_t room = terms.bytes_of_one_use() / 4;
+  DeltaTeam for_sources(team, messages_[0], room);
+  DeltaTeam for_beacons(team, messages_[1], room);
+  DeltaTeam for_held(team, messages_[2], room);
   auto [scans, moving] = census_.judge(for_sources, reader);
   moving.add(held_addresses(for_held, reader, census_.busy(), book));
   recounts_.forget(for_held, knows_changes ? changes : nullptr);

@@ -17,9 +17,11 @@ class DeltaTeam final : public Team {
     std::vector<std::map<size_t, Bytes>> reductions;  // Each by the seat that sent it.
   };
 
-  // It borrows both.
-  DeltaTeam(Team& team, Memory& memory)
-      : Team(team.members(), team.seat()), team_(team), memory_(memory) {}
+  // It borrows the first two. Only so many bytes of this member's messages are remembered, and the
+  // others travel whole.
+  DeltaTeam(Team& team, Memory& memory, size_t most_bytes)
+      : Team(team.members(), team.seat()), team_(team), memory_(memory), room_(most_bytes) {}
+  ~DeltaTeam() override;
 
   std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override {
     return team_.exchange(std::move(outgoing));
@@ -30,6 +32,7 @@ class DeltaTeam final : public Team {
  private:
   Team& team_;
   Memory& memory_;
+  size_t room_;
   size_t broadcasts_ = 0;
   size_t reductions_ = 0;
 };

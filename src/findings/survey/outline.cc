@@ -19,6 +19,20 @@ uint32_t weight_of(const Fibre& fibre) {
 
 }  // namespace
 
+void Outline::Port::add(const Port& other) {
+  std::ranges::transform(light, other.light, light.begin(), std::plus());
+  amended += other.amended;
+  for (size_t i = 0; i < networks.size(); ++i)
+    networks[i].add(other.networks[i], kPolicy.regions[i].least_share);
+}
+
+bool Outline::Port::has_leads() const {
+  for (size_t i = 0; const Policy::Region& it : kPolicy.regions) {
+    if (!networks[i++].leads(it.least_share, it.least_hosts).empty()) return true;
+  }
+  return false;
+}
+
 void Outline::Port::vote(Key host) {
   for (size_t i = 0; const Policy::Region& it : kPolicy.regions)
     networks[i++].add(network_of(host, it.host_bits), 1, it.least_share);
@@ -36,13 +50,7 @@ bool Outline::Port::may_be_even() const {
 void Outline::add(const Outline& other) {
   for (const auto& [site, hosts] : other.hosts_by_site_)
     hosts_by_site_[site].add(hosts, kPolicy.victim_share);
-  for (const auto& [place, more] : other.ports_) {
-    Port& port = ports_[place];
-    std::ranges::transform(port.light, more.light, port.light.begin(), std::plus());
-    port.amended += more.amended;
-    for (size_t i = 0; i < port.networks.size(); ++i)
-      port.networks[i].add(more.networks[i], kPolicy.regions[i].least_share);
-  }
+  for (const auto& [place, more] : other.ports_) ports_[place].add(more);
 }
 
 void Outline::amend(Key source, Endpoint fibre, bool is_new) {
@@ -136,6 +144,39 @@ Leads Outline::leads() const {
   return leads;
 }
 
+Outline Outline::without_ports() const {
+  Outline rest;
+  rest.hosts_by_site_ = hosts_by_site_;
+  return rest;
+}
+
+Outline Outline::notable() const {
+  Outline kept = without_ports();
+  std::set<uint64_t> sites;
+  for (const auto& [place, port] : ports_) {
+    sites.insert(place.first);
+    if (port.has_leads()) kept.ports_.emplace(place, port);
+  }
+  for (const uint64_t site : sites) {
+    for (const auto& [number, port] : widest_ports(site))
+      kept.ports_.try_emplace({site, number.low}, Port{port->light, port->amended});
+  }
+  return kept;
+}
+
+void Outline::write_ports(absl::FunctionRef<wire::Writer&(uint64_t)> writer_of) const {
+  for (const auto& [place, port] : ports_) {
+    wire::Writer& writer = writer_of(place.second);
+    writer.put(place);
+    writer.put(port);
+  }
+}
+
+void Outline::add_port(wire::Reader& reader) {
+  const auto place = reader.get<Place>();
+  ports_[place].add(reader.get<Port>());
+}
+
 // In order, so that a message differs little from the last.
 void Outline::write(wire::Writer& writer) const {
   std::vector<const decltype(ports_)::value_type*> ports;
@@ -153,10 +194,7 @@ void Outline::write(wire::Writer& writer) const {
 Outline Outline::read(wire::Reader& reader) {
   Outline outline;
   outline.hosts_by_site_ = reader.get<std::map<uint64_t, Leaders>>();
-  for (size_t left = reader.count(); left > 0; --left) {
-    const auto place = reader.get<Place>();
-    outline.ports_[place] = reader.get<Port>();
-  }
+  for (size_t left = reader.count(); left > 0; --left) outline.add_port(reader);
   return outline;
 }
 

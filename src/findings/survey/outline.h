@@ -31,6 +31,17 @@ class Outline {
   // The ports that such a scan may have.
   Targets scattered(Key source) const;
 
+  size_t port_count() const { return ports_.size(); }
+  Outline without_ports() const;
+
+  // Given all of the source's fibres on its ports, this has only the *notable* ones, on which the
+  // answers above depend. It can no longer be amended.
+  Outline notable() const;
+
+  // Writes each port by itself, to the writer that its number gives. add_port() reads one.
+  void write_ports(absl::FunctionRef<wire::Writer&(uint64_t port)> writer_of) const;
+  void add_port(wire::Reader& reader);
+
   void write(wire::Writer& writer) const;
   static Outline read(wire::Reader& reader);
 
@@ -43,7 +54,9 @@ class Outline {
     uint64_t amended = 0;             // So many may be missing from those, or be there wrongly.
     std::array<Leaders, kPolicy.regions.size()> networks;
 
+    void add(const Port& other);
     void vote(Key host);
+    bool has_leads() const;
     uint64_t most_light() const;
     bool may_be_even() const;
   };

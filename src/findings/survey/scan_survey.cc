@@ -48,18 +48,6 @@ Targets targets_of(Key source, const Outline& outline, std::span<const Aim> wide
   return targets;
 }
 
-// A turn sends and receives what one use of memory allows, if the source is dealt evenly.
-Deal deal_of(const Outline& outline, size_t workers, const Terms& terms) {
-  constexpr size_t kBytesOfFibre = 64;
-  constexpr size_t kMostBytes = size_t{256} << 20;
-  Deal deal{.fibres_by_site = outline.fibres_by_site()};
-  const auto counts = std::views::values(deal.fibres_by_site);
-  const uint64_t fibres = std::reduce(counts.begin(), counts.end());
-  const size_t bytes = std::clamp<size_t>(terms.bytes_of_one_use(), 1 << 20, kMostBytes);
-  deal.turns += fibres / std::min<size_t>(workers, 8) * kBytesOfFibre / bytes;
-  return deal;
-}
-
 void add_leading_hosts(const Outline& outline, std::vector<Aim>& aims) {
   for (const Key host : outline.leading_hosts()) aims.push_back({host});
   make_distinct(aims);
@@ -70,8 +58,9 @@ std::optional<std::vector<Packed>> scans_of(const SourceCounter& counter, const 
   Nomination named = counter.nominate(part);
   if (!named.is_complete()) {
     SoloTeam alone;
-    named.aims = counter.wide_aims(alone, part.source, &part,
-                                   deal_of(named.outline, 1, counter.reader().terms));
+    const std::array dealt{Dealt{part.source, &part, &named}};
+    named.aims =
+        wide_aims(alone, counter.reader(), dealt, std::array{named.outline.fibres_by_site()})[0];
   }
   add_leading_hosts(named.outline, named.aims);
   if (named.aims.size() > kPolicy.least_nominees) {
@@ -206,58 +195,98 @@ Widths ScanSurvey::measure(const SourceCounter& counter, Shared& source,
   return {{widths.begin(), widths.end()}};
 }
 
-// The shortest lists get room first.
-ByHost<Nomination> ScanSurvey::nominations(size_t workers) {
-  std::multimap<size_t, Nomination*> by_size;
+// The shortest lists get room first, both of aims and of ports.
+ByHost<Nomination> ScanSurvey::nominations(size_t workers, const Terms& terms) {
+  std::multimap<size_t, Nomination*> by_aims;
+  std::multimap<size_t, const Shared*> by_ports;
   for (Shared& it : std::views::values(shared_)) {
     if (it.nomination.listings == Nomination::kListed)
-      by_size.emplace(it.nomination.aims.size(), &it.nomination);
+      by_aims.emplace(it.nomination.aims.size(), &it.nomination);
+    by_ports.emplace(it.nomination.outline.port_count() + it.nomination.addresses.all.size(), &it);
   }
   const size_t room = std::max(kPolicy.most_nominees_of_all / workers, kPolicy.least_nominees);
-  for (size_t listed = 0; const auto [size, named] : by_size) {
+  for (size_t listed = 0; const auto [size, named] : by_aims) {
     listed += size;
     if (listed <= room) continue;
     named->aims = {};
     named->listings = Nomination::kOverflowing;
   }
   ByHost<Nomination> mine;
-  for (const auto& [source, it] : shared_) mine.values[source] = it.nomination;
+  for (size_t listed = 0; const auto [size, it] : by_ports) {
+    const Nomination& own = it->nomination;
+    Nomination& sent = mine.values[it->part.source] = {own.aims, own.listings};
+    if (it->part.share == 1) {
+      sent.outline = own.outline.notable();
+      continue;
+    }
+    listed += size;
+    sent.lacks_ports = listed > terms.most_ports_of_all / workers;
+    sent.outline = sent.lacks_ports ? own.outline.without_ports() : own.outline;
+    if (!sent.lacks_ports) sent.addresses = own.addresses;
+  }
   return mine;
 }
 
+std::vector<Dealt> ScanSurvey::own_parts_of(std::span<const Key> sources) const {
+  std::vector<Dealt> parts;
+  for (const Key source : sources) {
+    const auto own = shared_.find(source);
+    parts.push_back(own == shared_.end()
+                        ? Dealt{source}
+                        : Dealt{source, &own->second.part, &own->second.nomination});
+  }
+  return parts;
+}
+
 // Collective. Completes the root's nominations, and gives every member their aims.
-ScanSurvey::Aims ScanSurvey::settle(Team& team, const SourceCounter& counter,
-                                    ByHost<Nomination>& named) {
-  std::pair<Aims, std::map<Key, Deal>> asked;
-  auto& [aims, deals] = asked;
-  for (const auto& [source, it] : named.values) {
-    if (!it.is_complete()) deals[source] = deal_of(it.outline, team.size(), counter.reader().terms);
+ScanSurvey::Aims ScanSurvey::settle(Team& team, const SourceCounter& counter, Result& result) {
+  ByHost<Nomination>& named = result.shared;
+  struct Asked {
+    Aims aims;
+    std::vector<Key> lacking_ports;
+    std::vector<Key> overflowing;
+    std::vector<FibresBySite> fibres;  // Of the last.
+  } asked;
+  for (auto& [source, it] : named.values) {
+    if (it.lacks_ports) {
+      asked.lacking_ports.push_back(source);
+      it.outline = it.outline.without_ports();
+    } else if (!it.addresses.all.empty()) {
+      result.addresses.values[source].add(std::exchange(it.addresses, {}));
+    }
+    if (!it.is_complete()) {
+      asked.overflowing.push_back(source);
+      asked.fibres.push_back(it.outline.fibres_by_site());
+    }
     std::vector<Aim> own = it.is_complete() ? it.aims : std::vector<Aim>();
     add_leading_hosts(it.outline, own);
-    if (!own.empty()) aims[source] = std::move(own);
+    if (!own.empty()) asked.aims[source] = std::move(own);
   }
-  asked = team.agree(asked);
-  if (deals.empty()) return aims;
+  auto [aims, lacking_ports, overflowing, fibres] = team.agree(asked);
+  if (!lacking_ports.empty()) {
+    const DealtPorts dealt = deal_ports(team, own_parts_of(lacking_ports));
+    for (const auto& [source, ports] : dealt.notable) named.values.at(source).outline.add(ports);
+    result.addresses.add(dealt.addresses);
+  }
+  if (overflowing.empty()) return aims;
 
   ByHost<Nomination> mine;
-  for (const auto& [source, deal] : deals) {
-    const Part* const part = shared_.contains(source) ? &shared_.at(source).part : nullptr;
-    mine.values[source].aims = counter.wide_aims(team, source, part, deal);
-  }
+  std::vector own = wide_aims(team, counter.reader(), own_parts_of(overflowing), fibres);
+  for (size_t i = 0; i < own.size(); ++i) mine.values[overflowing[i]].aims = std::move(own[i]);
   for (auto& [source, wide] : team.agree(sum(team, mine)).values) {
     for (const Aim& it : wide.aims) aims[source].push_back(it);
     if (!wide.aims.empty()) make_distinct(aims[source]);
     if (!shared_.contains(source)) continue;
-    Nomination& own = shared_.at(source).nomination;
-    own.aims = std::move(wide.aims);
-    own.listings = Nomination::kSettled;
+    Nomination& settled = shared_.at(source).nomination;
+    settled.aims = std::move(wide.aims);
+    settled.listings = Nomination::kSettled;
   }
   return aims;
 }
 
-std::map<Key, Targets> ScanSurvey::sift(Team& team, const SourceCounter& counter,
-                                        ByHost<Nomination>& named) {
-  const Aims aims = settle(team, counter, named);
+std::map<Key, Targets> ScanSurvey::sift(Team& team, const SourceCounter& counter, Result& result) {
+  const Aims aims = settle(team, counter, result);
+  const ByHost<Nomination>& named = result.shared;
   Aims wide;
   for (const auto& [source, widths] :
        answer<Widths>(team, aims, std::bind_front(measure, std::cref(counter))).values) {
@@ -286,13 +315,17 @@ ScanSurvey::Result ScanSurvey::finish(Team& team, const SourceCounter& counter) 
     });
   };
 
-  Opening all = sum(team, Opening{scans_, nominations(team.size())});
+  const Terms& terms = counter.reader().terms;
+  Opening all = sum(team, Opening{scans_, nominations(team.size(), terms)});
   Result result{.scans = std::move(all.scans), .shared = std::move(all.shared)};
   for (const auto& [source, it] : result.shared.values) {
     if ((it.listings & Nomination::kAbandoned) != 0) result.abandoned.push_back(source);
   }
   for (const Key source : result.abandoned) result.shared.values.erase(source);
-  const std::map<Key, Targets> wide = team.agree(sift(team, counter, result.shared));
+  for (const auto& [source, it] : shared_) {
+    if (it.part.share == 1) result.addresses.values[source] = it.nomination.addresses;
+  }
+  const std::map<Key, Targets> wide = team.agree(sift(team, counter, result));
   if (wide.empty()) return result;
 
   std::map<Key, Targets> scanned;

@@ -4,7 +4,7 @@
 // *shared*: the workers name what might be scanned, all measure that, all count what is wide
 // enough, and then all list what the root found to be.
 
-#include "findings/survey/source_counter.h"
+#include "findings/survey/dealing.h"
 
 namespace tidecp::findings {
 
@@ -16,6 +16,9 @@ class ScanSurvey {
     Scans scans;
     std::vector<Key> abandoned;  // Ascending.
     ByHost<Nomination> shared;
+
+    // Those of shared sources. Every member has its own, and all that a source has on one port.
+    ByHost<Addresses> addresses;
   };
 
   // Judges some sources of narrow slices, on all threads.
@@ -41,7 +44,7 @@ class ScanSurvey {
   // Those of the sources that are not shared.
   const Scans& own_scans() const { return scans_; }
 
-  // Collective. Only the root's result means anything.
+  // Collective. Only the root's result means anything, but for the addresses.
   Result finish(Team& team, const SourceCounter& counter);
 
  private:
@@ -65,9 +68,10 @@ class ScanSurvey {
   template <class Answer, class Question>
   ByHost<Answer> answer(Team& team, const std::map<Key, Question>& questions, auto answer_of);
   static Widths measure(const SourceCounter& counter, Shared& source, std::span<const Aim> aims);
-  ByHost<Nomination> nominations(size_t workers);
-  Aims settle(Team& team, const SourceCounter& counter, ByHost<Nomination>& named);
-  std::map<Key, Targets> sift(Team& team, const SourceCounter& counter, ByHost<Nomination>& named);
+  ByHost<Nomination> nominations(size_t workers, const Terms& terms);
+  std::vector<Dealt> own_parts_of(std::span<const Key> sources) const;
+  Aims settle(Team& team, const SourceCounter& counter, Result& result);
+  std::map<Key, Targets> sift(Team& team, const SourceCounter& counter, Result& result);
 
   Scans scans_;
   std::map<Key, Shared> shared_;

@@ -131,6 +131,7 @@ void Nomination::add(const Nomination& other) {
   std::ranges::set_union(aims, other.aims, std::back_inserter(both));
   aims = std::move(both);
   listings |= other.listings;
+  lacks_ports |= other.lacks_ports;
   outline.add(other.outline);
   addresses.add(other.addresses);
 }
@@ -208,36 +209,6 @@ Widths SourceCounter::measure_few(const Part& part, std::span<const Aim> aims) c
     gauge.add(slot, sightings_of(it, it.hosts(), terms_));
   });
   return gauge.sum();
-}
-
-std::vector<Aim> SourceCounter::wide_aims(Team& team, Key source, const Part* part,
-                                          const Deal& deal) const {
-  std::vector<Aim> wide;
-  for (uint64_t turn = 0; turn < deal.turns; ++turn) {
-    std::vector by_slot(thread_count(), std::vector<Bytes>(team.size()));
-    const auto send = [&](int slot, const Bundle& bundle) {
-      std::vector<wire::Writer> writers(team.size());
-      for (const Sighting& it : sightings_of(bundle, bundle.hosts(), terms_)) {
-        const uint64_t block = hash(network_of(it.host), source.low);
-        if (block % deal.turns == turn) writers[block / deal.turns % team.size()].put(it);
-      }
-      for (size_t seat = 0; seat < team.size(); ++seat) by_slot[slot][seat] += writers[seat].take();
-    };
-    if (part != nullptr) reader_.read_source(part->tiles, part->index, send);
-    std::vector<Bytes> outgoing(team.size());
-    for (std::vector<Bytes>& own : by_slot) {
-      for (size_t seat = 0; seat < team.size(); ++seat)
-        outgoing[seat] += std::exchange(own[seat], {});
-    }
-    std::vector<Sighting> dealt;
-    for (const Bytes& message : team.exchange(std::move(outgoing))) {
-      for (wire::Reader reader(message); !reader.rest().empty();)
-        dealt.push_back(reader.get<Sighting>());
-    }
-    std::ranges::copy(wide_among(source, dealt, deal.fibres_by_site), std::back_inserter(wide));
-  }
-  std::ranges::sort(wide);
-  return wide;
 }
 
 Tally SourceCounter::count(const Part& part, const Targets& targets, Keep keep,

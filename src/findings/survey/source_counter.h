@@ -37,17 +37,12 @@ struct Nomination {
   uint8_t listings = 0;
   Outline outline;
   Addresses addresses;
+  bool lacks_ports = false;  // Some part had too many of them and of addresses, and sent none.
 
   void add(const Nomination& other);
 
   // Whether the aims have all that the source may have scanned.
   bool is_complete() const { return listings == kListed || listings == kSettled; }
-};
-
-// How the fibres of a source are dealt out to find its wide aims.
-struct Deal {
-  uint64_t turns = 1;
-  FibresBySite fibres_by_site;  // Of all parts.
 };
 
 inline bool may_be_address(const Bundle& bundle, const Fibre& fibre, const BusyHosts& busy) {
@@ -86,10 +81,6 @@ class SourceCounter {
   // Both give the same. The second goes by the files' indexes, for few aims of a large part.
   Widths measure(const Part& part, std::span<const Aim> aims) const;
   Widths measure_few(const Part& part, std::span<const Aim> aims) const;
-
-  // Collective. For a source with too many nominees: each member gets all of its fibres to some
-  // blocks, and returns the wide aims among those, ascending. `part` is null if it has none.
-  std::vector<Aim> wide_aims(Team& team, Key source, const Part* part, const Deal& deal) const;
 
   Tally count(const Part& part, const Targets& targets, Keep keep,
               const IsHeld& is_held = {}) const;
