@@ -145,6 +145,7 @@ class Study {
   Detector::Result listed;
   double first_day = 0;  // Processor seconds.
   double later = 0;
+  uint64_t pass_bytes = 0;  // The root's, in a late search.
   std::atomic<uint64_t> bytes = 0;
   std::atomic<uint64_t> cells = 0;
 
@@ -164,7 +165,14 @@ class Study {
   void search(Team& team, const tensor::CellStore& store, Detector& detector, double& seconds) {
     meeting_.arrive_and_wait();
     const std::clock_t start = std::clock();
+    mallctl("thread.peak.reset", nullptr, nullptr, nullptr, 0);
+    const size_t kept = detector.bytes();
     Detector::Result next = detector.search(team, store, listed, {.window_bins = kDay});
+    uint64_t peak = 0;
+    size_t size = sizeof peak;
+    mallctl("thread.peak.read", &peak, &size, nullptr, 0);
+    // A search that makes new tables does not show what a pass takes.
+    if (team.is_root() && detector.bytes() < 1.1 * kept) pass_bytes = peak;
     meeting_.arrive_and_wait();
     if (team.is_root()) {
       seconds += static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
@@ -201,4 +209,6 @@ int main(int argc, char** argv) {
     fmt::print(", and {:.0f} later", study.later / of_hour / (spec.hours - kDay));
   fmt::print("\nbytes: {:.2f} kept for each cell, and {:.1f} sent for each entry\n",
              1.0 * study.bytes / study.cells, 1.0 * traffic.bytes / spec.entries);
+  fmt::print("MB: {:.0f} kept, and {:.0f} more on the root during a search\n", study.bytes / 1e6,
+             study.pass_bytes / 1e6);
 }
