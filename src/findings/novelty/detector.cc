@@ -84,9 +84,9 @@ class Detector::Search {
 
   void read(const Period& period, Purpose purpose, std::span<Memories::Group> groups,
             uint64_t last_source) {
-    const Rates::Turn turn{period.tick, period.tick >= kSettlingTicks, purpose != Purpose::kLook,
-                           static_cast<size_t>(kRatesShare * terms_.memory_bytes /
-                                               Rates::kAnchorBytes / own_.rates_.size())};
+    const Rates::Turn turn{
+        period.tick, period.tick >= kSettlingTicks, purpose != Purpose::kLook,
+        static_cast<size_t>(kRatesShare * terms_.memory_bytes / own_.rates_.size())};
     const bool claims = turn.judges && purpose != Purpose::kRelearn;
     if (!claims && !turn.learns) return;
     const Followed followed = claims ? agree_on_followed(period) : Followed();
@@ -216,7 +216,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
 
 size_t Detector::bytes() const {
   size_t sum = memories_.bytes();
-  for (const Rates& it : rates_) sum += it.size() * Rates::kAnchorBytes;
+  for (const Rates& it : rates_) sum += it.bytes();
   return sum;
 }
 

@@ -43,17 +43,19 @@ void PortShares::learn(std::span<const double> births_by_bucket) {
 float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn turn,
                      std::vector<Candidate>& candidates) {
   const auto key = static_cast<uint32_t>(anchor.digest());
-  const auto found = by_anchor_.find(key);
-  Rate rate = found != by_anchor_.end() ? found->second : Rate();
-  const uint16_t idle = turn.tick - std::exchange(rate.last_tick, turn.tick);
-  rate.burst_ages = idle <= FibreMemory::kTicks ? rate.burst_ages << idle & kDayAges : 0;
-  if (rate.burst_ages == 0) rate.burst = 0;
-  float carried = rate.carried;
+  const auto found = usual_.find(key);
+  const Usual known = found != usual_.end() ? found->second : Usual();
+  Bursts bursts = known.has_bursts ? bursts_.at(key) : Bursts();
+  const uint32_t idle = known.idle_at(turn.tick);
+  bursts.ages = idle <= FibreMemory::kTicks ? bursts.ages << idle & kDayAges : 0;
+  if (bursts.ages == 0) bursts.most = 0;
+  float carried = bursts.carried;
   if (carried > 0) carried *= std::pow(kCarriedShare, static_cast<float>(idle));
 
   const auto count = static_cast<float>(births);
-  const float usual = std::max({rate.mean, prior, kLeastExpected});
-  const float expected = std::max(usual, (rate.burst_ages & kYesterdayAges) != 0 ? rate.burst : 0);
+  float mean = known.mean();
+  const float usual = std::max({mean, prior, kLeastExpected});
+  const float expected = std::max(usual, (bursts.ages & kYesterdayAges) != 0 ? bursts.most : 0);
   const float surprise = turn.judges ? burst_surprise(births, expected) : 0;
   // Chance gives many hosts a few new callers, so only a source's small bursts add up.
   const float least = anchor.source != 0 ? kCarriedSurprise : kBurstSurprise;
@@ -64,19 +66,27 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn tu
     }
     carried = std::min(2 * kBurstSurprise, carried + surprise - kCarriedSurprise / 2);
   } else {
-    rate.mean += (count - rate.mean) * (rate.mean > 0 ? kLearningRate : 1);
+    mean += (count - mean) * (mean > 0 ? kLearningRate : 1);
   }
-  if (surprise >= least || (expected > usual && burst_surprise(births, usual) >= least)) {
-    rate.burst_ages |= 1;
-    rate.burst = std::max(rate.burst, count);
-  }
-  rate.carried = static_cast<uint16_t>(carried);
   if (!turn.learns) return expected;
-  if (found != by_anchor_.end()) {
-    found->second = rate;
-  } else if ((rate.burst > 0 || count >= prior + kLeastBirths) &&
-             by_anchor_.size() < turn.most_anchors) {
-    by_anchor_.emplace(key, rate);
+  if (surprise >= least || (expected > usual && burst_surprise(births, usual) >= least)) {
+    bursts.ages |= 1;
+    bursts.most = std::max(bursts.most, count);
+  }
+  bursts.carried = static_cast<uint16_t>(carried);
+  const bool has_bursts = bursts.most > 0 || bursts.carried > 0;
+  const Usual next{std::bit_cast<uint32_t>(mean) >> 8, turn.tick, has_bursts};
+  if (found != usual_.end()) {
+    found->second = next;
+  } else if ((has_bursts || count >= prior + kLeastBirths) && bytes() < turn.most_bytes) {
+    usual_.emplace(key, next);
+  } else {
+    return expected;
+  }
+  if (has_bursts) {
+    bursts_[key] = bursts;
+  } else if (known.has_bursts) {
+    bursts_.erase(key);
   }
   return expected;
 }
@@ -84,11 +94,14 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn tu
 // Most anchors have had the fewest births once, by chance.
 void Rates::forget_idle(uint32_t tick) {
   constexpr uint32_t kTicksOfChance = 4;
-  absl::erase_if(by_anchor_, [&](const auto& it) {
-    const Rate& rate = it.second;
-    const bool is_chance = rate.burst == 0 && rate.mean < kLeastBirths + 1;
-    return static_cast<uint16_t>(tick - rate.last_tick) >
-           (is_chance ? kTicksOfChance : FibreMemory::kTicks);
+  absl::erase_if(usual_, [&](const auto& entry) {
+    const auto& [key, it] = entry;
+    if (it.idle_at(tick) <= kTicksOfChance) return false;
+    const bool is_chance =
+        it.mean() < kLeastBirths + 1 && (!it.has_bursts || bursts_.at(key).most == 0);
+    if (!is_chance && it.idle_at(tick) <= FibreMemory::kTicks) return false;
+    if (it.has_bursts) bursts_.erase(key);
+    return true;
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bit>
+
 #include "findings/novelty/target.h"
 
 namespace tidecp::patterns {
@@ -50,7 +52,7 @@ class Rates {
     uint32_t tick = 0;
     bool judges = true;
     bool learns = true;
-    size_t most_anchors = SIZE_MAX;
+    size_t most_bytes = SIZE_MAX;
   };
 
   // Returns what was expected: the anchor's own rate, or `prior` if that is more. Adds a candidate
@@ -59,20 +61,29 @@ class Rates {
                 std::vector<Candidate>& candidates);
 
   void forget_idle(uint32_t tick);
-  size_t size() const { return by_anchor_.size(); }
-
-  static constexpr size_t kAnchorBytes = 32;  // With a table's spare room.
+  size_t bytes() const { return kAnchorBytes * (usual_.size() + 2 * bursts_.size()); }
 
  private:
-  struct Rate {
-    float mean = 0;
-    float burst = 0;          // The most births of its bursts in the last day,
-    uint32_t burst_ages = 0;  // and a bit for each of those, as of
-    uint16_t last_tick = 0;
+  static constexpr size_t kAnchorBytes = 16;  // With a table's spare room.
+
+  // All that is known of nearly all anchors.
+  struct Usual {
+    uint32_t mean_bits : 24 = 0;  // The upper ones of a float.
+    uint32_t last_tick : 7 = 0;
+    uint32_t has_bursts : 1 = 0;
+
+    float mean() const { return std::bit_cast<float>(uint32_t{mean_bits} << 8); }
+    uint32_t idle_at(uint32_t tick) const { return (tick - last_tick) % (1 << 7); }
+  };
+  struct Bursts {
+    float most = 0;        // The most births of those in the last day,
+    uint32_t ages = 0;     // and a bit for each, as of the last tick.
     uint16_t carried = 0;  // The nats of recent periods that were too few by themselves.
   };
 
-  absl::flat_hash_map<uint32_t, Rate> by_anchor_;  // By a part of the digest.
+  // Both go by a part of the digest.
+  absl::flat_hash_map<uint32_t, Usual> usual_;
+  absl::flat_hash_map<uint32_t, Bursts> bursts_;
 };
 
 }  // namespace tidecp::patterns
