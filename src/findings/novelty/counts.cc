@@ -2,8 +2,6 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
-#include <bit>
-
 namespace tidecp::patterns {
 namespace {
 
@@ -26,18 +24,19 @@ std::vector<Item> get_raw(wire::Reader& reader) {
 }
 
 template <class Item>
-void take(std::vector<Item>& to, std::vector<Item>& from) {
-  if (to.empty()) return to.swap(from);
-  to.insert(to.end(), from.begin(), from.end());
-  from = std::vector<Item>();
+std::vector<Item> take_all(std::span<Counts::Part> pieces, std::vector<Item> Counts::Part::* list) {
+  size_t size = 0;
+  for (const Counts::Part& it : pieces) size += (it.*list).size();
+  std::vector<Item> all;
+  all.reserve(size);
+  for (Counts::Part& it : pieces) {
+    const std::vector<Item> own = std::move(it.*list);
+    all.insert(all.end(), own.begin(), own.end());
+  }
+  return all;
 }
 
 }  // namespace
-
-void sort_targets(std::span<Target> targets) {
-  thread_local const hwy::Sorter sorter;
-  sorter(targets.data(), targets.size(), hwy::SortAscending());
-}
 
 SourceCount SourceCount::of(const Anchor& anchor, uint64_t births) {
   const auto kind = std::ranges::find(kSourceKinds, anchor.kind) - kSourceKinds.begin();
@@ -49,26 +48,12 @@ Anchor SourceCount::anchor() const {
           target & ~kRepeatBits};
 }
 
-// Equal words become one for each bit of their number. So a destination with half of all cells
-// sends its judge next to nothing.
-void Counts::flush() {
-  sort_targets(waiting_);
-  for (size_t first = 0, end = 0; first < waiting_.size(); first = end) {
-    const Target target = waiting_[first];
-    while (end < waiting_.size() && waiting_[end] == target) ++end;
-    std::vector<Target>& targets = parts_[part_of(target, parts_.size())].targets;
-    for (size_t left = end - first; left != 0; left &= left - 1)
-      targets.push_back(target | std::countr_zero(left));
-  }
-  waiting_.clear();
-}
-
 std::vector<std::vector<Counts::Part>> Counts::deal(Team& team, std::vector<Counts> by_thread) {
   const size_t own_parts = parts_of_member(team.size());
   std::vector<std::vector<Part>> pieces(own_parts);
   std::vector<wire::Writer> writers(team.size());
   for (Counts& counts : by_thread) {
-    counts.flush();
+    for (const Waiting it : std::exchange(counts.waiting_, {})) counts.flush(it);
     for (size_t i = 0; i < counts.parts_.size(); ++i) {
       Part part = std::move(counts.parts_[i]);
       if (part.targets.empty() && part.sources.empty()) continue;
@@ -96,12 +81,10 @@ std::vector<std::vector<Counts::Part>> Counts::deal(Team& team, std::vector<Coun
 }
 
 Counts::Part joined(std::vector<Counts::Part> pieces) {
-  Counts::Part whole;
-  for (Counts::Part& piece : pieces) {
-    take(whole.targets, piece.targets);
-    take(whole.sources, piece.sources);
-  }
-  sort_targets(whole.targets);
+  Counts::Part whole{take_all(pieces, &Counts::Part::targets),
+                     take_all(pieces, &Counts::Part::sources)};
+  thread_local const hwy::Sorter sorter;
+  sorter(whole.targets.data(), whole.targets.size(), hwy::SortAscending());
   std::ranges::sort(whole.sources);
   return whole;
 }

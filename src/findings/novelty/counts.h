@@ -1,11 +1,11 @@
 #pragma once
 
+#include <bit>
+
 #include "base/team.h"
 #include "findings/novelty/target.h"
 
 namespace tidecp::patterns {
-
-void sort_targets(std::span<Target> targets);
 
 // The births of one source: all of them, or those to one host or on one port.
 struct SourceCount {
@@ -34,8 +34,11 @@ class Counts {
   static size_t parts_of_member(size_t members) { return std::max<size_t>(1, 64 / members); }
 
   void add(Target target) {
-    waiting_.push_back(target);
-    if (waiting_.size() == kMostWaiting) flush();
+    const size_t hashed = target * 0x9e3779b97f4a7c15 >> (64 - kSettledBits);
+    const bool is_settled = sightings_in(target) == kSettled;
+    Waiting& it = waiting_[is_settled ? hashed : kSettledSlots + hashed % kYoungSlots];
+    if (it.target != target || it.fibres == kMostFibres) flush(std::exchange(it, {target}));
+    ++it.fibres;
   }
   void add(const SourceCount& count) {
     parts_[part_of(count.source, parts_.size())].sources.push_back(count);
@@ -46,12 +49,27 @@ class Counts {
   static std::vector<std::vector<Part>> deal(Team& team, std::vector<Counts> by_thread);
 
  private:
-  static constexpr size_t kMostWaiting = 1 << 15;
+  // Equal words meet in a table, and become one for each bit of their number. So a destination with
+  // half of all cells sends its judge next to nothing. Few young fibres are alike but in a flood,
+  // and they must not evict the words of services.
+  static constexpr int kSettledBits = 15;
+  static constexpr size_t kSettledSlots = 1 << kSettledBits;
+  static constexpr size_t kYoungSlots = 1 << 11;
+  static constexpr uint32_t kMostFibres = 1 << kRepeatBits;
 
-  void flush();
+  struct Waiting {
+    Target target = 0;
+    uint32_t fibres = 0;
+  };
+
+  void flush(Waiting words) {
+    std::vector<Target>& targets = parts_[part_of(words.target, parts_.size())].targets;
+    for (uint32_t left = words.fibres; left != 0; left &= left - 1)
+      targets.push_back(words.target | std::countr_zero(left));
+  }
 
   std::vector<Part> parts_;
-  std::vector<Target> waiting_;
+  std::vector<Waiting> waiting_ = std::vector<Waiting>(kSettledSlots + kYoungSlots);
 };
 
 // The pieces as one part, sorted.

@@ -26,7 +26,7 @@ inline uint32_t level_of(float flows) {
 }
 
 // Gives a tile's fibres of some times, a few hundred at once, but for unsure ones. Those of one
-// source follow each other.
+// source follow each other, and among them those to one host.
 void read_fibres(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
                  tensor::Times times, absl::FunctionRef<void(std::span<const Fibre>)> visitor);
 

@@ -127,13 +127,13 @@ class PeriodPass::Counter {
     if (births_.size() >= least) count_births(least);
   }
 
+  // The fibres to one host follow each other.
   void count_births(size_t least) {
     const auto add = [&](Anchor::Kind kind, Target target, size_t births) {
       if (births >= least)
         counts.add(SourceCount::of(anchor_of(kind, source_.hash, target), births));
     };
     add(kSource, 0, births_.size());
-    sort_targets(births_);
     for (size_t first = 0, end = 0; first < births_.size(); first = end) {
       for (; end < births_.size() && ((births_[end] ^ births_[first]) & kHostBits) == 0; ++end)
         by_port_.add(port_in(births_[end]), 1);
