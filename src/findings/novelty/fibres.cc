@@ -1,7 +1,6 @@
 #include "findings/novelty/fibres.h"
 
 #include "flows/schema.h"
-#include "flows/sites.h"
 #include "flows/unsure.h"
 #include "tensor/cells/walk.h"
 
@@ -68,9 +67,7 @@ class Batcher {
       const Key host = keys_[i];
       const Key port = labels_[kPort][static_cast<Index>(cell.endpoint)];
       if (flows::is_unsure(port) || !(cell.flows > 0)) continue;
-      // Each site's callers of a public host are judged by themselves, as findings::circle_of() has
-      // it.
-      const Target target = host_target(host, site != 0 && !flows::is_sited(host) ? site : 0);
+      const Target target = target_of_callee(site, host);
       fibres_[given++] = {
           source, hosts_[i],
           mix(seed + host.low * 0x9e3779b97f4a7c15 + (host.high + port.low) * 0xbf58476d1ce4e5b9),

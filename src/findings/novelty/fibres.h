@@ -4,6 +4,7 @@
 
 #include "findings/novelty/claims.h"
 #include "findings/novelty/fibre_memory.h"
+#include "flows/sites.h"
 #include "tensor/store/cell_store.h"
 
 namespace tidecp::patterns {
@@ -19,6 +20,11 @@ struct Fibre {
 
 // What anchors know a source by. It is never zero.
 inline uint64_t source_hash(Key source) { return hash(source, 7) | 1; }
+
+// Each site's callers of a public host are judged by themselves, as findings::circle_of() has it.
+inline Target target_of_callee(uint64_t callers_site, Key host) {
+  return host_target(host, callers_site != 0 && !flows::is_sited(host) ? callers_site : 0);
+}
 
 inline uint32_t level_of(float flows) {
   constexpr auto kStep = static_cast<uint32_t>(kLevelStep / kWeightUnit);

@@ -30,18 +30,17 @@ class PeriodPass::Counter {
   void read(size_t tile, FibreMemory& memory) {
     range_ = terms_.store.tiles()[tile].range;
     source_ = {};
-    kept_size_ = 0;
+    kept_.fibres.clear();
+    kept_.other_flows.clear();
     kept_.sources.clear();
     read_fibres(terms_.store.tiles()[tile], pass_.labels_, terms_.period.times(),
                 [&](std::span<const Fibre> some) {
                   fibres += some.size();
-                  kept_.fibres.resize(std::max(kept_.fibres.size(), kept_size_ + some.size()));
                   see_all(some, memory, terms_.period.tick, terms_.learns,
                           [&](const Fibre& it, FibreMemory::Past past) { add(it, past); });
                 });
     end_source();
-    if (!terms_.claims) return;
-    pass_.kept_[tile] = {{kept_.fibres.data(), kept_.fibres.data() + kept_size_}, kept_.sources};
+    if (terms_.claims) pass_.kept_[tile] = kept_;
   }
 
   Counts counts;
@@ -78,11 +77,17 @@ class PeriodPass::Counter {
     if (source_.is_left_out || (source_.has_excuses && is_excused(fibre))) return;
     source_.is_new &= past.sightings != kSettled;
     if (past.sightings > kBirth && follow(fibre, past.age)) past.sightings = kSettled;
-    const Target target = target_of(fibre.target, 0, past.sightings, 0);
-    counts.add(target);
-    kept_.fibres[kept_size_] = {with_level(target, std::min<uint32_t>(past.age, kMostLevel)),
-                                fibre.host, fibre.flows};
-    kept_size_ += past.sightings != kSettled ? 1 : 0;
+    counts.add(target_of(fibre.target, 0, past.sightings, 0));
+    if (past.sightings == kSettled) return;
+    if (past.sightings == kBirth) births_.push_back(endpoint_in(fibre.target));
+    if (!terms_.claims) return;
+    auto flows = static_cast<uint8_t>(std::min<float>(fibre.flows, UINT8_MAX));
+    if (static_cast<float>(flows) != fibre.flows) {
+      flows = Kept::kOtherFlows;
+      kept_.other_flows.push_back(fibre.flows);
+    }
+    kept_.fibres.push_back({fibre.host, static_cast<uint16_t>(port_in(fibre.target)),
+                            past.sightings, std::min<uint8_t>(past.age, kMostLevel), flows});
   }
 
   bool is_excused(const Fibre& fibre) const {
@@ -107,24 +112,17 @@ class PeriodPass::Counter {
 
   void end_source() {
     const size_t first = kept_.sources.empty() ? 0 : kept_.sources.back().second;
-    if (first == kept_size_) return;
-    kept_.sources.emplace_back(source_.index, kept_size_);
-    births_.resize(kept_size_ - first);
-    size_t births = 0;
-    for (size_t i = first; i < kept_size_; ++i) {
-      const Target target = kept_.fibres[i].target;
-      const int is_birth = sightings_in(target) == kBirth ? 1 : 0;
-      births_by_port[PortShares::bucket_of(port_in(target))] += is_birth;
-      births_[births] = endpoint_in(target);
-      births += is_birth;
-    }
-    births_.resize(births);
+    if (first < kept_.fibres.size()) kept_.sources.emplace_back(source_.index, kept_.fibres.size());
+    const size_t births = births_.size();
+    if (births == 0) return;
+    for (const Target it : births_) ++births_by_port[PortShares::bucket_of(port_in(it))];
     const Range slice = slice_of(source_.key);
     const bool is_whole = range_.first <= slice.first && slice.last <= range_.last;
     const size_t least = is_whole ? kLeastBirths : births > kManyBirths ? 2 : 1;
     if (births >= least && is_whole && source_.is_new)
       std::erase_if(births_, [&](Target it) { return terms_.services.contains(it); });
     if (births_.size() >= least) count_births(least);
+    births_.clear();
   }
 
   // The fibres to one host follow each other.
@@ -149,7 +147,6 @@ class PeriodPass::Counter {
   Claimant& claimant_;
   Range range_;  // Of the tile.
   KeptOfTile kept_;
-  size_t kept_size_ = 0;  // Its fibres have spare room after so many.
   Source source_;
   tensor::Buffer<Target> births_;  // Of that source.
   PortCounter by_port_;
@@ -192,34 +189,46 @@ PeriodPass::Counted PeriodPass::count(std::span<Memories::Group> groups, size_t 
   return all;
 }
 
+void PeriodPass::claim(const KeptOfTile& kept, std::span<const Candidate> candidates,
+                       const AnchorIndex& index, Claimant& claimant) const {
+  constexpr size_t kAhead = 16;
+  const tensor::Labels& hosts = labels_[kDst];
+  const std::span fibres = kept.fibres;
+  const float* other_flows = kept.other_flows.data();
+  for (size_t i = 0; const auto [source_index, end] : kept.sources) {
+    const Key source = labels_[kSrc][source_index];
+    const uint64_t hash = source_hash(source);
+    const uint64_t site = flows::site_of(source);
+    const bool has_source = index.has_source(hash);
+    for (; i < end; ++i) {
+      if (i + 2 * kAhead < fibres.size()) {
+        hosts.prefetch(fibres[i + 2 * kAhead].host);
+        hosts.prefetch_rest(fibres[i + kAhead].host);
+      }
+      const Kept it = fibres[i];
+      const Key host = hosts[it.host];
+      const float flows = it.flows == Kept::kOtherFlows ? *other_flows++ : it.flows;
+      const Target target =
+          target_of(target_of_callee(site, host), it.port, it.sightings, level_of(flows));
+      uint32_t first = UINT32_MAX;
+      // A burst also takes second sightings, since the memory mistakes some births for those.
+      index.visit(hash, has_source, target, [&](uint32_t number) {
+        if (it.sightings <= kBirth + 1 || candidates[number].anchor.kind == kFibre)
+          first = std::min(first, number);
+      });
+      if (first == UINT32_MAX) continue;
+      const bool is_single = candidates[first].anchor.kind == kFibre;
+      if (is_single && terms_.known_good.excuses_call(source, host, {0, it.port})) continue;
+      claimant.claim(terms_.followed.size() + first,
+                     {source, host, it.port, flows, start_at_age(is_single ? it.age : 0)});
+    }
+  }
+}
+
 Claims PeriodPass::claim(std::span<const Candidate> candidates) {
   const AnchorIndex index(anchors_of(candidates, &Candidate::anchor));
   parallel_for(candidates.empty() ? 0 : kept_.size(), [&](size_t tile, int slot) {
-    const KeptOfTile kept = std::move(kept_[tile]);
-    size_t i = 0;
-    for (const auto [source_index, end] : kept.sources) {
-      const Key source = labels_[kSrc][source_index];
-      const uint64_t hash = source_hash(source);
-      const bool has_source = index.has_source(hash);
-      for (; i < end; ++i) {
-        const auto [aged, host_index, flows] = kept.fibres[i];
-        const Target target = with_level(aged, level_of(flows));
-        uint32_t first = UINT32_MAX;
-        // A burst also takes second sightings, since the memory mistakes some births for those.
-        index.visit(hash, has_source, target, [&](uint32_t number) {
-          if (sightings_in(target) <= kBirth + 1 || candidates[number].anchor.kind == kFibre)
-            first = std::min(first, number);
-        });
-        if (first == UINT32_MAX) continue;
-        const Key host = labels_[kDst][host_index];
-        const uint32_t port = port_in(target);
-        const bool is_single = candidates[first].anchor.kind == kFibre;
-        if (is_single && terms_.known_good.excuses_call(source, host, {0, port})) continue;
-        claimants_[slot].claim(
-            terms_.followed.size() + first,
-            {source, host, port, flows, start_at_age(is_single ? level_in(aged) : 0)});
-      }
-    }
+    claim(std::exchange(kept_[tile], {}), candidates, index, claimants_[slot]);
   });
   Claims claims;
   for (Claimant& it : claimants_) claims.add(it.finish(terms_.period.start));

@@ -9,7 +9,7 @@
 
 namespace tidecp::patterns {
 
-// One worker's reading of its cells of one period. It reads them once, and keeps 16 bytes of
+// One worker's reading of its cells of one period. It reads them once, and keeps 8 bytes of
 // each fibre that a candidate may yet claim. It borrows its terms.
 class PeriodPass {
  public:
@@ -32,7 +32,7 @@ class PeriodPass {
   };
 
   // What a period's cell takes of memory during a pass, with its counts on their way.
-  static constexpr double kCellBytes = 28;
+  static constexpr double kCellBytes = 18;
 
   explicit PeriodPass(const Terms& terms);
 
@@ -48,17 +48,24 @@ class PeriodPass {
 
  private:
   struct Kept {
-    Target target;  // With its age in the place of its level.
+    static constexpr uint8_t kOtherFlows = 0;
+
     tensor::Index host;
-    float flows;
+    uint16_t port;
+    uint8_t sightings : 3;
+    uint8_t age : 5;
+    uint8_t flows;
   };
   struct KeptOfTile {
     tensor::Buffer<Kept> fibres;
+    std::vector<float> other_flows;  // Of those whose flows are no small whole number.
     std::vector<std::pair<tensor::Index, uint32_t>> sources;  // With the end of their fibres.
   };
   class Counter;
 
   uint64_t start_at_age(uint32_t age) const;
+  void claim(const KeptOfTile& kept, std::span<const Candidate> candidates,
+             const AnchorIndex& index, Claimant& claimant) const;
 
   const Terms& terms_;
   const std::vector<tensor::Labels> labels_;

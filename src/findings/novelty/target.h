@@ -43,9 +43,6 @@ constexpr Target target_of(Target host, uint32_t port, uint32_t sightings, uint3
   return host | port << 12 | sightings << 9 | level << 4;
 }
 
-constexpr Target with_level(Target target, uint32_t level) {
-  return (target & ~(Target{kMostLevel} << 4)) | level << 4;
-}
 constexpr Target endpoint_in(Target target) { return target & (kHostBits | kPortBits); }
 constexpr uint32_t port_in(Target target) { return target >> 12 & 0xffff; }
 constexpr uint32_t sightings_in(Target target) { return target >> 9 & 7; }
