@@ -21,16 +21,15 @@ constexpr double kFibresShare = 0.45;
 constexpr double kPassShare = 0.4;
 constexpr double kRatesShare = 0.15;
 
-// The root's sum of all members' values.
+// The root's sum of all members' values. Each member decodes only what it is sent.
 template <class Value>
 Value reduce(Team& team, Value mine, auto add) {
-  if (team.size() == 1) return mine;
-  const Bytes all = team.reduce(wire::encode(mine), [&](Bytes earlier, Bytes later) {
-    auto sum = wire::decode_message<Value>(earlier);
-    add(sum, wire::decode_message<Value>(later));
-    return wire::encode(sum);
+  const auto message = [&] { return team.is_root() ? Bytes() : wire::encode(mine); };
+  team.reduce(message(), [&](BytesView /*earlier*/, BytesView later) {
+    add(mine, wire::decode_message<Value>(later));
+    return message();
   });
-  return team.is_root() ? wire::decode_message<Value>(all) : Value();
+  return team.is_root() ? std::move(mine) : Value();
 }
 
 CellCounts cells_by_period(const tensor::CellStore& store, uint64_t period_seconds) {
