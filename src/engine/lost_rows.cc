@@ -23,13 +23,81 @@ bool takes_over(const Attempt& attempt, Team& team, const ledger::Published& lat
   }));
 }
 
-// Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows were not
-// there.
-size_t fetch_rows(const Attempt& attempt, const ledger::Published& latest,
+using RangesByOwner = std::map<NodeId, std::vector<Range>>;
+
+// Collective. The owners whose rows some member wants, and which the team has only in fragments.
+// Each gets the seat of a member that has the memory to rebuild them.
+std::map<NodeId, size_t> choose_rebuilders(const Attempt& attempt, Team& team,
+                                           const versions::Location& location,
+                                           const RangesByOwner& wanted) {
+  enum Count : uint8_t { kWanted, kWhole, kCoded, kCounts };
+  const std::vector<NodeId>& owners = *location.workers;
+  std::vector<double> counts(kCounts * owners.size());
+  attempt.env().locked([&]() LOCKED {
+    versions::Holder& holder = attempt.site.holder;
+    for (size_t i = 0; i < owners.size(); ++i) {
+      const versions::Holding share = location.share_of(owners[i]);
+      const bool is_asked =
+          attempt.self() == owners[i] || attempt.self() == location.backup_of(owners[i]);
+      counts[kCounts * i + kWanted] = wanted.contains(owners[i]);
+      counts[kCounts * i + kWhole] = is_asked && holder.holds(share);
+      counts[kCounts * i + kCoded] = holder.coded().has_fragments(share);
+    }
+  });
+  team.sum(counts);
+  std::vector<NodeId> lacking;
+  for (size_t i = 0; i < owners.size(); ++i) {
+    const double* its = &counts[kCounts * i];
+    if (its[kWanted] > 0 && its[kWhole] == 0 && its[kCoded] > 0) lacking.push_back(owners[i]);
+  }
+  // They lie far apart, since neighbours often share a machine. The root comes last.
+  const std::vector<NodeId>& heirs = *attempt.heirs;
+  std::map<NodeId, size_t> seats;
+  for (size_t i = 0; i < lacking.size(); ++i)
+    seats[lacking[i]] = team.seat_of(heirs[heirs.size() - 1 - i * heirs.size() / lacking.size()]);
+  return seats;
+}
+
+// Collective. Adds the wanted rows of owners that are lost together with their backups, and takes
+// those owners off the list. One member rebuilds each owner's rows, and deals them to all heirs.
+void rebuild_rows(const Attempt& attempt, Team& team, const versions::Location& location,
+                  RangesByOwner& wanted, factors::Rows& rows) {
+  const std::map<NodeId, size_t> seats = choose_rebuilders(attempt, team, location, wanted);
+  if (seats.empty()) return;
+  std::vector<Bytes> requests(team.size());
+  for (const auto& one : wanted) {
+    if (seats.contains(one.first)) requests[seats.at(one.first)] += wire::encode(one);
+  }
+  requests = team.exchange(std::move(requests));
+
+  std::map<NodeId, factors::Rows> rebuilt =
+      attempt.site.holder.coded().rebuild_in_team(team, location, seats);
+  std::vector<Bytes> replies(team.size());
+  for (size_t seat = 0; seat < team.size(); ++seat) {
+    for (wire::Reader reader(requests[seat]); !reader.rest().empty();) {
+      const auto [owner, ranges] = reader.get<std::pair<NodeId, std::vector<Range>>>();
+      if (rebuilt.contains(owner))
+        replies[seat] += wire::encode(std::pair(owner, rebuilt.at(owner).within(ranges)));
+    }
+  }
+  rebuilt.clear();
+  for (const Bytes& reply : team.exchange(std::move(replies))) {
+    for (wire::Reader reader(reply); !reader.rest().empty();) {
+      const auto [owner, its] = reader.get<std::pair<NodeId, factors::Rows>>();
+      rows = rows.with(its);
+      wanted.erase(owner);
+    }
+  }
+}
+
+// Collective. Adds the lost tiles' rows from whichever node has them. Returns how many tiles' rows
+// were not there.
+size_t fetch_rows(const Attempt& attempt, Team& team, const ledger::Published& latest,
                   std::span<const Range> adopted, factors::Rows& rows) {
-  std::map<NodeId, std::vector<Range>> by_owner;
+  RangesByOwner by_owner;
   for (const Range range : adopted)
     by_owner[latest.placement->owner_at(range.first)].push_back(range);
+  rebuild_rows(attempt, team, latest.location(), by_owner, rows);
   versions::Location location = latest.location();
   location.is_unwanted = [&]() LOCKED {
     return attempt.abandoned();
@@ -88,7 +156,7 @@ void gather_model(const Attempt& attempt, Team& team, const ledger::Published& l
     share.model.summary = std::move(remembered.summary);
     share.checked_through = remembered.checked_through;
     legacy = std::move(remembered.legacy);
-    missing_tiles = fetch_rows(attempt, latest, adopted, share.model.rows);
+    missing_tiles = fetch_rows(attempt, team, latest, adopted, share.model.rows);
   }
   team.sum({&missing_tiles, 1});
   if (!summary.empty() && missing_tiles == 0) {
@@ -114,7 +182,7 @@ void take_over_model(const Attempt& attempt, Team& team, const ledger::Published
                      const ledger::Checkpoint& checkpoint, Share& share) {
   const std::vector<Range> owned = ranges_of(*share.placement, attempt.self());
   cp::Model model = restore_model(attempt, checkpoint, {});
-  double missing_tiles = fetch_rows(attempt, latest, owned, model.rows);
+  double missing_tiles = fetch_rows(attempt, team, latest, owned, model.rows);
   team.sum({&missing_tiles, 1});
   if (2 * missing_tiles > share.placement->size()) {
     return gather_model(attempt, team, latest, checkpoint, owned, {}, share);

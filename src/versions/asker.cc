@@ -30,7 +30,8 @@ Asker::Asker(net::Rpc& rpc, Holder& holder) : rpc_(rpc), holder_(holder) {
 
 std::optional<NodeId> Asker::rebuild_elsewhere(const Location& location, const Holding& share,
                                                Time since, Time limit) {
-  if (!holder_.needs_rebuilder()) return std::nullopt;
+  const bool is_shared = shares_rebuilding(location);
+  if (!is_shared && !holder_.needs_rebuilder()) return std::nullopt;
   const Rebuild request{share, *location.workers, {location.listed_backups()}};
   std::vector<NodeId> others = *location.workers;
   std::erase_if(others, [&](NodeId node) {
@@ -38,13 +39,17 @@ std::optional<NodeId> Asker::rebuild_elsewhere(const Location& location, const H
            is_away(location, node, since);
   });
   // Each share goes to another worker. One that is silent may be down too, so the next is asked.
-  std::ranges::rotate(others, std::ranges::lower_bound(others, share.owner));
+  // Nodes that are lost together are often neighbours, and would all have the same successor.
+  const std::vector<NodeId>& workers = *location.workers;
+  const NodeId first = is_shared ? workers[mix(share.owner) % workers.size()] : share.owner;
+  const Duration turn = is_shared ? kBulk.resend : kInteractive.resend;
+  std::ranges::rotate(others, std::ranges::lower_bound(others, first));
   others.resize(std::min<size_t>(others.size(), kMostRebuildersAsked));
   net::Calls<Rebuild> calls(rpc_);
   for (auto next = others.begin(); env().now() < limit;) {
     if (next != others.end()) calls.add(*next++, request);
     if (calls.outstanding() == 0) break;
-    const auto answer = calls.next(std::min(limit, env().now() + kInteractive.resend));
+    const auto answer = calls.next(std::min(limit, env().now() + turn));
     const Rebuild::Reply holds = answer ? answer->reply.value_or(std::nullopt) : std::nullopt;
     if (holds) return *holds ? std::optional(answer->from) : std::nullopt;
   }

@@ -72,7 +72,12 @@ class Asker {
   template <class Request>
   std::optional<typename Request::Reply> ask_here(const Request& request);
 
-  // If this node may not rebuild a share, has a worker do it. Returns the one that then holds it.
+  // A rebuilding asks every worker, so in a sparse cluster one node does it for all readers.
+  bool shares_rebuilding(const Location& location) const {
+    return rpc_.topology().is_sparse(location.workers->size()) && holder_.may_rebuild();
+  }
+
+  // If this node is not to rebuild a share, has a worker do it. Returns the one that then holds it.
   std::optional<NodeId> rebuild_elsewhere(const Location& location, const Holding& share,
                                           Time since, Time limit);
 
@@ -82,7 +87,9 @@ class Asker {
                        Request::Reply& reply) {
     if constexpr (!Merges<Request>) {
       const auto away = [&](NodeId node) { return is_away(location, node, since); };
-      if (!is_in_vault(location) && !holder_.rebuild(location, request.share.owner, limit, away)) {
+      if (!is_in_vault(location) &&
+          (shares_rebuilding(location) ||
+           !holder_.rebuild(location, request.share.owner, limit, away))) {
         const std::optional<NodeId> other =
             rebuild_elsewhere(location, request.share, since, limit);
         if (other) reply = rpc_.call(*other, request, limit - env().now());

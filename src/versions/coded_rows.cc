@@ -97,6 +97,13 @@ struct CodedRows::Link {
     while (base.use_count() == 1) base = Chain(std::move(base->base));
   }
 
+  ReadChain::Reply parcels() const {
+    ReadChain::Reply all;
+    for (const Link* link = this; link != nullptr; link = link->base.get())
+      all.push_back(link->parcel);
+    return all;
+  }
+
   Parcel parcel;
   mutable Chain base;
 };
@@ -111,13 +118,7 @@ CodedRows::CodedRows(net::Rpc& rpc, Policy policy) : rpc_(rpc), env_(rpc.env()),
     const auto found = chains_.find(request.share);
     if (found == chains_.end()) throw Error(Code::kGone, "no fragments of those rows are held");
     const Chain chain = found->second;
-    ReadChain::Reply reply;
-    env_.unlocked([&] {
-      for (const Link* link = chain.get(); link != nullptr; link = link->base.get()) {
-        reply.push_back(link->parcel);
-      }
-    });
-    return reply;
+    return unlocked(env_, [&] { return chain->parcels(); });
   });
 }
 
@@ -275,6 +276,7 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
   std::set<NodeId> awaited(location.workers->begin(), location.workers->end());
   awaited.erase(owner);
   awaited.erase(location.backup_of(owner).value_or(owner));
+  const bool is_sparse = rpc_.topology().is_sparse(location.workers->size());
   net::Calls<ReadChain> calls(rpc_);
   Gathered gathered(
       std::max<size_t>(1, RowCode::fragments_needed(location.workers->size(), kMaxNodes)));
@@ -282,15 +284,20 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
     if (awaited.size() < gathered.lacking()) return std::nullopt;
     const size_t hoped_for = awaited.size() - std::ranges::count_if(awaited, is_away);
     const bool is_hopeless =
-        hoped_for < gathered.lacking() && asked_at && env_.now() > *asked_at + kPoll;
+        hoped_for < gathered.lacking() && (is_sparse || (asked_at && env_.now() > *asked_at + kPoll));
     if (is_hopeless || env_.now() >= deadline || (location.is_unwanted && location.is_unwanted())) {
       throw Error(Code::kUnavailable, "too few holders of node {}'s rows of version {} answered",
                   owner, location.version);
     }
     if (!asked_at || env_.now() > *asked_at + kResend) {
-      // The relays may be down too.
-      const auto route = asked_at ? net::Route::kDirect : net::Route::kByRelay;
-      for (const NodeId node : awaited) calls.add(node, request, route);
+      // The relays may be down too. But in a sparse cluster it is quicker to wait for new ones than
+      // to dial every holder.
+      const auto route = asked_at && !is_sparse ? net::Route::kDirect : net::Route::kByRelay;
+      rpc_.router().together([&] {
+        for (const NodeId node : awaited) {
+          if (!is_sparse || !is_away(node)) calls.add(node, request, route);
+        }
+      });
       asked_at = env_.now();
     }
     auto answer = calls.next(env_.now() + kPoll);
@@ -301,6 +308,42 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
   }
   spdlog::debug("rebuilding the rows of node {} from their fragments", owner);
   return unlocked(env_, [&] { return gathered.decode(); });
+}
+
+std::map<NodeId, factors::Rows> CodedRows::rebuild_in_team(Team& team, const Location& location,
+                                                           const std::map<NodeId, size_t>& seats) {
+  std::map<NodeId, Chain> held;
+  env_.locked([&] {
+    for (const NodeId owner : std::views::keys(seats)) {
+      const auto found = chains_.find(location.share_of(owner));
+      if (found != chains_.end()) held[owner] = found->second;
+    }
+  });
+  std::vector<Bytes> outgoing(team.size());
+  for (const auto& [owner, chain] : held)
+    outgoing[seats.at(owner)] += wire::encode(std::pair(owner, chain->parcels()));
+
+  std::map<NodeId, std::vector<ReadChain::Reply>> received;
+  for (Bytes& part : team.exchange(std::move(outgoing))) {
+    const Bytes bytes = std::move(part);
+    for (wire::Reader reader(bytes); !reader.rest().empty();) {
+      auto [owner, chain] = reader.get<std::pair<NodeId, ReadChain::Reply>>();
+      received[owner].push_back(std::move(chain));
+    }
+  }
+  std::map<NodeId, factors::Rows> rebuilt;
+  for (auto& [owner, chains] : received) {
+    try {
+      Gathered gathered(1);
+      for (ReadChain::Reply& chain : chains) gathered.add(std::move(chain));
+      if (gathered.lacking() > 0) continue;
+      spdlog::debug("rebuilding the rows of node {} from their fragments, for all heirs", owner);
+      rebuilt[owner] = gathered.decode();
+    } catch (const Error& error) {
+      spdlog::warn("could not rebuild the rows of node {}: {}", owner, error.what());
+    }
+  }
+  return rebuilt;
 }
 
 void CodedRows::keep_only(uint64_t current, absl::FunctionRef<bool(Version, uint64_t)> wanted) {

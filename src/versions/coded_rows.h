@@ -54,6 +54,14 @@ class CodedRows {
   std::optional<factors::Rows> rebuild(const Location& location, NodeId owner, Time deadline,
                                        absl::FunctionRef<bool(NodeId)> is_away);
 
+  // Collective, and runs without the lock. Rebuilds several owners' rows of that version in one
+  // exchange. `seats` says which member does that for each. Returns those that this member was to
+  // rebuild, unless the team has too few of their fragments.
+  std::map<NodeId, factors::Rows> rebuild_in_team(Team& team, const Location& location,
+                                                  const std::map<NodeId, size_t>& seats);
+
+  bool has_fragments(const Holding& share) const { return chains_.contains(share); }
+
   // Drops the other versions, and all else of the attempts before `current`. Never waits.
   void keep_only(uint64_t current, absl::FunctionRef<bool(Version, uint64_t attempt)> wanted);
 

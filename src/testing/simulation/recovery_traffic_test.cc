@@ -111,5 +111,57 @@ TEST_F(RecoveryTraffic, IsAFewTimesALoadThatLosesANodeOnASlowNetwork) {
   EXPECT_LE(cost_of_losing({nodes_ / 2}, 3e5), 8);
 }
 
+// Nodes that share a machine, and are each other's backups.
+class LostNeighbours : public Scenario {
+ protected:
+  static constexpr NodeId kNodes = 49;
+
+  void SetUp() override {
+    Plan plan = calm_plan(kNodes);
+    plan.options.topology = {.most_watched = 16, .most_connected = 16};
+    plan.options.engine.first_tiles_per_node = 8;
+    found(plan);
+    clients().start();
+    world().run_for(5s);
+    clients().stop();
+    demand_convergence(cluster(), clients());
+    const NodeId first = cluster().leader().value() < kNodes / 2 ? 30 : 10;
+    for (NodeId node = first; node < first + 8; ++node) lost_.push_back(node);
+  }
+
+  void TearDown() override {
+    world().fabric().heal();
+    Scenario::TearDown();
+  }
+
+  uint64_t rebuildings() {
+    uint64_t count = 0;
+    for (const auto& [mark, times] : cluster().marks())
+      count += mark.starts_with("rebuilding the rows of node") ? times : 0;
+    return count;
+  }
+
+  std::vector<NodeId> lost_;
+};
+
+TEST_F(LostNeighbours, HaveTheirRowsRebuiltOnceForAllHeirs) {
+  const uint64_t attempt = state().work.attempt;
+  world().fabric().partition(lost_);
+  ASSERT_TRUE(world().run_until([&] { return state().latest()->attempt != attempt; }, 60s));
+  EXPECT_EQ(rebuildings(), lost_.size() - 1);  // The last one's backup is left.
+  EXPECT_EQ(cluster().marks()["some rows are lost, so a full refresh solves them again"], 0);
+}
+
+TEST_F(LostNeighbours, HaveTheirRowsRebuiltOnceForAllReaders) {
+  const Version version = state().latest_version();
+  const uint64_t attempt = state().work.attempt;
+  world().fabric().partition(lost_);
+  ASSERT_TRUE(world().run_until([&] { return state().latest()->attempt != attempt; }, 60s));
+  const uint64_t before = rebuildings();
+  for (NodeId reader = 0; reader < 10; ++reader) EXPECT_TRUE(clients().read_factors(reader, version));
+  EXPECT_GT(rebuildings(), before);
+  EXPECT_LE(rebuildings() - before, 2 * lost_.size());  // A reader may be the chosen one itself.
+}
+
 }  // namespace
 }  // namespace tidecp::simulation
