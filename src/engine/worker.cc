@@ -125,6 +125,7 @@ void Worker::work_forever() {
                     state.work.heirs(),
                     state.work.backups};
     last = attempt.number;
+    restart_cost_.begin_attempt(attempt.env().now());
     const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
     if (const std::optional<NodeId> backup = attempt.backup()) {
       site_.rpc.router().detours().find(std::array{net::Detours::Way{*backup, Lane::kRound}});
@@ -146,6 +147,7 @@ void Worker::work_forever() {
     // If no team failed, the trouble was here: perhaps this node cannot reach the log's holders.
     const auto failure = site_.teams.failure(attempt.number);
     stuck_ = {attempt.number, failure ? failure->suspect : site_.rpc.self()};
+    restart_cost_.end_attempt();
     progress_.recovering = true;
     progress_.gate_closed = progress_.awaits_search = false;
     progress_.refreshing_since.reset();
@@ -190,6 +192,7 @@ void Worker::work(const Attempt& attempt, net::PeerTeam& team) {
   });
   if (latest && cp::is_inherited(share.model.summary)) serve_again(*latest, share);
   progress_.recovering = false;
+  restart_cost_.end_recovery(env.now());
   attempt.wake();
   env.unlocked([&] { Rounds(attempt, team, progress_, std::move(share)).run(); });
 }
@@ -210,6 +213,8 @@ void Worker::tidy_forever() {
   for (Time led_at = env.now();;) {
     const ledger::AttemptNumber attempt = state.work.attempt;
     site_.teams.drop_before(attempt);
+    restart_cost_.observe({env.now(), state.latest_version(), progress_.rounds,
+                           progress_.refreshing_since.has_value()});
     // Votes take detours too, and a helper may have gone while no team was there to notice.
     if (reaches_leader(site_)) led_at = env.now();
     if (env.now() > led_at + kLeaderlessDetours) site_.rpc.router().detours().reset();

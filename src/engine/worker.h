@@ -2,6 +2,7 @@
 
 #include "engine/attempt/progress.h"
 #include "engine/attempt/site.h"
+#include "engine/restart_cost.h"
 
 namespace tidecp::engine {
 
@@ -19,6 +20,7 @@ class Worker {
   void start();
 
   const Progress& progress() const { return progress_; }
+  const RestartCost& restart_cost() const { return restart_cost_; }
   const std::optional<Stuck>& stuck() const { return stuck_; }
 
   // What was wrong with the stored data, if attempts keep failing on that here. Otherwise empty.
@@ -42,6 +44,7 @@ class Worker {
   const Site site_;
   const BootId boot_;
   Progress progress_;
+  RestartCost restart_cost_;
   std::optional<ModelLog::Entry> recalled_;  // Without its rows, which the holder has.
   std::optional<Stuck> stuck_;
   std::string failure_;

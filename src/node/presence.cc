@@ -310,7 +310,9 @@ leader::Report Presence::compose_report() {
       .disk_is_spent = {disk_is_spent},
       .disk_room_bytes = {disk_room_bytes},
       .history_bins = {settings.bins_in(options_.history_seconds)},
-      .silent = {std::move(silent)}};
+      .silent = {std::move(silent)},
+      .recovery_time = {worker_.restart_cost().recovery_time()},
+      .unpublished_work = {worker_.restart_cost().unpublished_work()}};
   memory_.describe(report);
   return report;
 }

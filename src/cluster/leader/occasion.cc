@@ -1,6 +1,7 @@
 #include "cluster/leader/occasion.h"
 
 #include "cluster/leader/capacity.h"
+#include "cluster/leader/suspicion.h"
 #include "cluster/leader/upgrade.h"
 #include "cluster/ledger/zones.h"
 
@@ -13,6 +14,11 @@ constexpr int kFoundingSilences = 3;
 // A recovery of all nodes and the refresh after it take about this many times as long as
 // rebuilding one.
 constexpr int kBusyRebuildings = 5;
+
+// A worker that still answers costs the others only part of their time, while a new attempt loses
+// all that is not published. So a change waits this many times as long as that work had taken.
+constexpr int kWaitsForUnpublishedWork = 4;
+constexpr Duration kLongestWaitForUnpublishedWork = 10min;
 
 // An attempt with all of them has nothing to rebuild.
 bool was_false_alarm(const ledger::State& state, const Choice& choice) {
@@ -58,12 +64,30 @@ Cause find_cause(const Roll& roll, const Choice& choice) {
   return cause == Cause::kPlanned && was_false_alarm(state, choice) ? Cause::kReturn : cause;
 }
 
+RestartCost measured_restart_cost(const Roll& roll) {
+  if (!roll.topology.is_sparse(roll.size())) return {};
+  std::vector<Duration> recoveries;
+  std::vector<Duration> works;
+  for (const auto& [node, report] : roll.reports) {
+    if (!roll.state.is_worker(node)) continue;
+    recoveries.push_back(report.recovery_time.value);
+    works.push_back(report.unpublished_work.value);
+  }
+  if (works.empty()) return {};
+  return {median(std::move(recoveries)), median(std::move(works))};
+}
+
 bool is_due(const Occasion& occasion) {
   const auto has_waited = [&](Duration time) { return occasion.waited >= time; };
   const int silences = occasion.cause == Cause::kFounding ? kFoundingSilences : 1;
   if (occasion.has_unsure_node && !has_waited(silences * silence_limit(occasion.nodes)))
     return false;
 
+  // What was done since the cause arose must not count, or the wait would never end.
+  const Duration for_work =
+      std::min(kWaitsForUnpublishedWork * (occasion.restart.unpublished_work - occasion.waited),
+               kLongestWaitForUnpublishedWork);
+  const Duration forbearance = std::max(occasion.forbearance, for_work);
   switch (occasion.cause) {
     case Cause::kNone:
       return false;
@@ -72,11 +96,11 @@ bool is_due(const Occasion& occasion) {
       if (occasion.fruitless_attempts <= 1) return true;
       [[fallthrough]];
     case Cause::kPlanned:
-      return has_waited(occasion.forbearance) &&
+      return has_waited(forbearance) &&
              (!occasion.is_busy ||
               has_waited(kRefreshPatience + kBusyRebuildings * occasion.rebuilding_time));
     case Cause::kEviction:
-      return has_waited(occasion.forbearance);
+      return has_waited(std::max(forbearance, occasion.restart.recovery));
     case Cause::kStuck:
       // More accusations may be on their way, and an attempt that keeps failing must not spin.
       return has_waited(report_period(occasion.nodes) *

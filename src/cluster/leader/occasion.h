@@ -23,6 +23,14 @@ inline bool is_failure(Cause cause) { return cause >= Cause::kStuck; }
 
 Cause find_cause(const Roll& roll, const Choice& choice);
 
+// What the workers have measured of the cost of a new attempt. It is zero unless the cluster is
+// sparse, where dialling and the network make it far more than the cells would.
+struct RestartCost {
+  Duration recovery{};
+  Duration unpublished_work{};
+};
+RestartCost measured_restart_cost(const Roll& roll);
+
 struct Occasion {
   Cause cause = Cause::kNone;
   Duration waited{};         // Since there was a cause.
@@ -34,6 +42,7 @@ struct Occasion {
   bool misses_node_after_restart = false;  // Every worker is lost, and not all are chosen again.
   Duration rebuilding_time{};              // Of one worker's tiles.
   int fruitless_attempts = 0;
+  RestartCost restart;
 };
 
 bool is_due(const Occasion& occasion);

@@ -60,6 +60,8 @@ struct Report {
   wire::Added<bool> lacks_room_to_refresh;  // Its first after an upgrade from 0.4.0.
   wire::Added<uint64_t> history_bins;       // What its operator asked for.
   wire::Added<std::vector<NodeId>> silent;  // Deaf machines, and neighbours with no pulse.
+  wire::Added<Duration> recovery_time;      // These two are from engine::RestartCost.
+  wire::Added<Duration> unpublished_work;
 };
 
 // The newest from each node.

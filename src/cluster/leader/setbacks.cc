@@ -59,7 +59,7 @@ void Setbacks::watch(Duration awaited, Time now) {
     } else if (delay > longest_delay(roll_.size())) {
       // A load puts versions off by itself, so only the time for which the node was late counts.
       const Duration late_for = now - late_since_.try_emplace(node, now).first->second;
-      const Duration cost = rebuilding_time(roll_.state, node);
+      const Duration cost = suspicion_.rebuilding_time(node);
       const Duration overdue = kOverdueSilences * silence_limit(roll_.size()) + cost;
       // In a sparse cluster a new attempt takes about that long, however small the node's share.
       const bool is_sparse = roll_.topology.is_sparse(roll_.size());
@@ -77,7 +77,7 @@ void Setbacks::put_on_probation(NodeId node, std::string_view cause, Time now) {
 // A node may cost the others only a small share of their time in this way.
 void Setbacks::note_losses(Time now) {
   bar_repeated_losses(now, [this](NodeId node) {
-    return kRebuildingsBetweenLosses * rebuilding_time(roll_.state, node);
+    return kRebuildingsBetweenLosses * suspicion_.rebuilding_time(node);
   });
 }
 

@@ -65,7 +65,7 @@ Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
       state_(ledger.state()),
       roll_{rpc.self(), state_, reports_, [this](NodeId node) { return silence(node); },
             rpc.topology()},
-      suspicion_([this](NodeId node) { return rebuilding_time(state_, node); }) {
+      suspicion_([this](NodeId node) { return cost_of_losing(node); }) {
   rpc.on<Report>([this](NodeId from, const Report& report) {
     if (reports_.insert_or_assign(from, report).second) newest_arrival_ = env_.now();
   });
@@ -157,6 +157,7 @@ Duration Supervisor::own_silence(NodeId node) const {
 
 std::optional<ledger::Record> Supervisor::decide() {
   if (!state_.founding.settings || state_.awaits_conversion()) return std::nullopt;
+  restart_cost_ = measured_restart_cost(roll_);
   hear_neighbours();
   doubt_silent_boots();
   watch_workers();
@@ -165,7 +166,8 @@ std::optional<ledger::Record> Supervisor::decide() {
       !is_held_back_by_own_links(roll_, choice_)) {
     unhindered_at_ = env_.now();
   }
-  if (setbacks_.keeps_out(roll_.self) && hand_over()) return std::nullopt;
+  const bool soon_steps_down = env_.now() - unhindered_at_ > kLinkPatience / 2;
+  if ((setbacks_.keeps_out(roll_.self) || soon_steps_down) && hand_over()) return std::nullopt;
   if (env_.now() - unhindered_at_ > kLinkPatience) {
     step_down();
     return std::nullopt;
@@ -177,6 +179,10 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (auto attempt = next_attempt()) return attempt;
   if (auto relief = next_relief()) return relief;
   return next_refusal();
+}
+
+Duration Supervisor::cost_of_losing(NodeId worker) const {
+  return std::max(rebuilding_time(state_, worker), restart_cost_.recovery);
 }
 
 // The next process that is heard under a silent node's id may run on another machine, and must not
@@ -205,8 +211,7 @@ void Supervisor::watch_workers() {
   starved_ = find_starved(reports_, state_.roster.voters(), *state_.work.workers);
   if (now - flowed_at_ < silence_limit(roll_.size())) return;
   for (const NodeId node : *state_.work.workers) {
-    if (starved_.contains(node) && !is_barred(node) &&
-        now - flowed_at_ > rebuilding_time(state_, node)) {
+    if (starved_.contains(node) && !is_barred(node) && now - flowed_at_ > cost_of_losing(node)) {
       suspicion_.bar(node, "is starved of the processor", now);
     }
   }
@@ -264,8 +269,9 @@ std::optional<ledger::Record> Supervisor::next_attempt() {
           std::ranges::all_of(*state_.work.workers,
                               [this](NodeId node) { return roll_.is_lost(node); }),
       .rebuilding_time =
-          state_.work.workers->empty() ? 0s : rebuilding_time(state_, state_.work.workers->front()),
-      .fruitless_attempts = fruitless_attempts_};
+          state_.work.workers->empty() ? 0s : cost_of_losing(state_.work.workers->front()),
+      .fruitless_attempts = fruitless_attempts_,
+      .restart = restart_cost_};
   if (!is_due(occasion)) return std::nullopt;
   const absl::Cleanup chosen = [this] { shrinks_ = false; };
   if (is_failure(cause)) {

@@ -25,6 +25,7 @@ class Supervisor {
   void hear_neighbours();
   std::optional<ledger::Record> decide();
 
+  Duration cost_of_losing(NodeId worker) const;
   void doubt_silent_boots();
   void watch_workers();
   bool is_barred(NodeId node) const;
@@ -50,6 +51,7 @@ class Supervisor {
   const ledger::State& state_;
   Reports reports_;
   Silences silences_;
+  RestartCost restart_cost_;
   const Roll roll_;
   Suspicion suspicion_;
   Setbacks setbacks_{roll_, suspicion_};

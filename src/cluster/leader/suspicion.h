@@ -47,6 +47,7 @@ class Suspicion {
       : rebuilding_time_(std::move(rebuilding_time)) {}
 
   Time barred_until(NodeId node) const;
+  Duration rebuilding_time(NodeId node) const { return rebuilding_time_(node); }
 
   // A slow node first sheds tiles, which takes no new attempt. It is barred if that does not help.
   bool should_shed(NodeId node) const;

@@ -123,7 +123,7 @@ class LostNeighbours : public Scenario {
     found(plan);
     clients().start();
     world().run_for(5s);
-    clients().stop();
+    ASSERT_TRUE(clients().finish(60s));
     demand_convergence(cluster(), clients());
     const NodeId first = cluster().leader().value() < kNodes / 2 ? 30 : 10;
     for (NodeId node = first; node < first + 8; ++node) lost_.push_back(node);
@@ -158,7 +158,8 @@ TEST_F(LostNeighbours, HaveTheirRowsRebuiltOnceForAllReaders) {
   world().fabric().partition(lost_);
   ASSERT_TRUE(world().run_until([&] { return state().latest()->attempt != attempt; }, 60s));
   const uint64_t before = rebuildings();
-  for (NodeId reader = 0; reader < 10; ++reader) EXPECT_TRUE(clients().read_factors(reader, version));
+  for (NodeId reader = 0; reader < 10; ++reader)
+    EXPECT_TRUE(clients().read_factors(reader, version));
   EXPECT_GT(rebuildings(), before);
   EXPECT_LE(rebuildings() - before, 2 * lost_.size());  // A reader may be the chosen one itself.
 }
