@@ -126,10 +126,7 @@ void Worker::work_forever() {
                     state.work.backups};
     last = attempt.number;
     restart_cost_.begin_attempt(attempt.env().now());
-    const auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
-    if (const std::optional<NodeId> backup = attempt.backup()) {
-      site_.rpc.router().detours().find(std::array{net::Detours::Way{*backup, Lane::kRound}});
-    }
+    const auto team = connect(attempt);
     try {
       attempt.row_code = agree_on_row_code(attempt, *team);
       work(attempt, *team);
@@ -153,6 +150,15 @@ void Worker::work_forever() {
     progress_.refreshing_since.reset();
     attempt.wake();
   }
+}
+
+std::unique_ptr<net::PeerTeam> Worker::connect(const Attempt& attempt) const {
+  const timeline::Phase phase("connect", attempt.number, 0);
+  auto team = site_.teams.join(attempt.number, 0, *attempt.workers, Lane::kRound);
+  if (const std::optional<NodeId> backup = attempt.backup()) {
+    site_.rpc.router().detours().find(std::array{net::Detours::Way{*backup, Lane::kRound}});
+  }
+  return team;
 }
 
 void Worker::work(const Attempt& attempt, net::PeerTeam& team) {

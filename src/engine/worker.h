@@ -36,6 +36,7 @@ class Worker {
   bool is_named() const;
   void recall_latest();
   void work_forever();
+  std::unique_ptr<net::PeerTeam> connect(const Attempt& attempt) const;
   void work(const Attempt& attempt, net::PeerTeam& team);
   void serve_again(const ledger::Published& latest, const Share& share);
   void tidy_forever();

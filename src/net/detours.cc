@@ -9,6 +9,11 @@ namespace {
 
 constexpr int kKnocksInAPatience = 8;
 
+// A dial that fails drops its knock, and the whole team waits for the last link. So the last few
+// peers get a knock this often.
+constexpr size_t kFewPeers = 16;
+constexpr Duration kKnockGapForFew = 300ms;
+
 // The echo retraces its way, which is thus known to work in both directions.
 struct Knock {
   uint64_t resets;  // Of the node that knocks.
@@ -81,7 +86,7 @@ void Detours::find(std::span<const Way> ways) {
     });
     return silent.empty();
   };
-  while (!over()) {
+  for (Time round_due = began; !over();) {
     // When a large cluster dials all at once, that may take a minute. So the longer the others took
     // to answer, the longer the silent are waited for.
     const Duration took = std::max(connected_at_, began) - began;
@@ -90,9 +95,13 @@ void Detours::find(std::span<const Way> ways) {
       for (const Way& way : silent) peers_.at(way.first).given_up = true;
       return;
     }
-    for (const auto& [to, lane] : silent) knock(to, lane, std::nullopt);
-    if (overdue >= *patience_ / 5) knock_by_helpers(silent);
-    changed_->wait_until(env_.now() + *patience_ / kKnocksInAPatience, over);
+    const bool is_round = env_.now() >= round_due;
+    if (is_round || silent.size() <= kFewPeers) {
+      for (const auto& [to, lane] : silent) knock(to, lane, std::nullopt);
+    }
+    if (is_round && overdue >= *patience_ / 5) knock_by_helpers(silent);
+    if (is_round) round_due = env_.now() + *patience_ / kKnocksInAPatience;
+    changed_->wait_until(std::min(round_due, env_.now() + kKnockGapForFew), over);
   }
 }
 

@@ -283,8 +283,8 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
   for (std::optional<Time> asked_at; gathered.lacking() > 0;) {
     if (awaited.size() < gathered.lacking()) return std::nullopt;
     const size_t hoped_for = awaited.size() - std::ranges::count_if(awaited, is_away);
-    const bool is_hopeless =
-        hoped_for < gathered.lacking() && (is_sparse || (asked_at && env_.now() > *asked_at + kPoll));
+    const bool is_hopeless = hoped_for < gathered.lacking() &&
+                             (is_sparse || (asked_at && env_.now() > *asked_at + kPoll));
     if (is_hopeless || env_.now() >= deadline || (location.is_unwanted && location.is_unwanted())) {
       throw Error(Code::kUnavailable, "too few holders of node {}'s rows of version {} answered",
                   owner, location.version);

@@ -66,11 +66,7 @@ TEST(Decisions, WhatBecameOfAWorker) {
        {"the leader's own link stalls", [&](Scene& s) { silent(s), s.reports[0].stalled = {1}; },
         "available "},
        {"another boot reports", [](Scene& s) { s.reports[1].boot = 7; }, "unsure lost "},
-       {"another boot is recorded",
-        [](Scene& s) {
-          s.apply(ledger::Boot{1, 7});
-        },
-        "unsure lost "},
+       {"another boot is recorded", [](Scene& s) { s.apply(ledger::Boot{1, 7}); }, "unsure lost "},
        {"it is stopping", [](Scene& s) { s.stop(1), s.silences[1] = 1500ms; }, ""}},
       standing);
 }
@@ -129,10 +125,7 @@ TEST(Decisions, WhoMayGo) {
   expect_all<bool>({{"a stopping node with no tiles", [](Scene& s) { s.stop(1); }, true},
                     {"one that still has tiles", [](Scene& s) { s.stop(3); }, false},
                     {"one that has started again",
-                     [](Scene& s) {
-                       s.stop(1), s.apply(ledger::Boot{1, 7});
-                     },
-                     false},
+                     [](Scene& s) { s.stop(1), s.apply(ledger::Boot{1, 7}); }, false},
                     {"a late record of another boot", stop_old_boot, false},
                     {"a slow node", find_slow, false},
                     {"a stopping node that is then found slow",
@@ -146,40 +139,18 @@ TEST(Decisions, WhyANewAttemptIsCalledFor) {
   const auto stuck = [](Scene& s) { s.reports[2].stuck_in = s.state.work.attempt; };
   expect_all<Cause>(
       {{"nothing has changed", [](Scene&) {}, Cause::kNone},
-       {"a node joins",
-        [](Scene& s) {
-          s.choose({0, 1, 2, 3, 4});
-        },
-        Cause::kPlanned},
-       {"a drained node stops",
-        [](Scene& s) {
-          s.stop(1), s.choose({0, 2, 3});
-        },
-        Cause::kPlanned},
-       {"a worker was left out by mistake",
-        [](Scene& s) {
-          s.apply(ledger::Attempt{{0, 1, 2}});
-        },
+       {"a node joins", [](Scene& s) { s.choose({0, 1, 2, 3, 4}); }, Cause::kPlanned},
+       {"a drained node stops", [](Scene& s) { s.stop(1), s.choose({0, 2, 3}); }, Cause::kPlanned},
+       {"a worker was left out by mistake", [](Scene& s) { s.apply(ledger::Attempt{{0, 1, 2}}); },
         Cause::kReturn},
        {"but it has restarted",
         [](Scene& s) {
           s.apply(ledger::Attempt{{0, 1, 2}}), s.apply(ledger::Boot{3, 7}), s.reports[3].boot = 7;
         },
         Cause::kPlanned},
-       {"a worker is barred",
-        [](Scene& s) {
-          s.choose({0, 2, 3});
-        },
-        Cause::kEviction},
-       {"and another joins",
-        [](Scene& s) {
-          s.choose({0, 2, 3, 4});
-        },
-        Cause::kEviction},
-       {"a worker is yet to report",
-        [](Scene& s) {
-          s.reports.erase(1), s.choose({0, 2, 3});
-        },
+       {"a worker is barred", [](Scene& s) { s.choose({0, 2, 3}); }, Cause::kEviction},
+       {"and another joins", [](Scene& s) { s.choose({0, 2, 3, 4}); }, Cause::kEviction},
+       {"a worker is yet to report", [](Scene& s) { s.reports.erase(1), s.choose({0, 2, 3}); },
         Cause::kNone},
        {"a worker gives up", stuck, Cause::kStuck},
        {"and another is silent", [&](Scene& s) { stuck(s), s.silences[1] = 3s; }, Cause::kLoss},

@@ -354,16 +354,17 @@ bool Prober::can_help(NodeId helper, const Link& lossy) const {
          !has(lossy.peers_outlook.troubled, helper);
 }
 
-// A wrong guess costs only some bytes, so a little loss is evidence enough. The best helpers are
-// the nodes that the peer samples, since both of their links are then measured.
+// A wrong guess costs only some bytes, so a little loss is evidence enough. But in a sparse cluster
+// it costs new connections, and every burst of bulk data loses packets on some links. The best
+// helpers are the nodes that the peer samples, since both of their links are then measured.
 void Prober::bypass_lossy_links() {
   const auto is_worth_bypassing = [this](NodeId peer, const Link& link) {
     if (link.bypass) return link.followed_for > 0;
-    // The worst links seldom answer a probe, but a cut one would pass nothing on any lane. A
-    // congested one looks the same, and in a sparse cluster a wrong guess costs new connections.
+    if (rpc_.topology().is_sparse(company_.members.size()))
+      return lossy_rounds(link) >= kHeavyLoss && !is_detoured(peer);
+    // The worst links seldom answer a probe, but a cut one would pass nothing on any lane.
     const Duration lately = company_.silence / 2;
-    const bool is_open = !rpc_.topology().is_sparse(company_.members.size()) &&
-                         link.unanswered > 0 && rpc_.last_heard(peer) + lately > rpc_.env().now() &&
+    const bool is_open = link.unanswered > 0 && rpc_.last_heard(peer) + lately > rpc_.env().now() &&
                          !rpc_.env().network().is_deaf(peer, lately);
     const int rounds = is_open ? link.lossy.count() : lossy_rounds(link);
     return rounds >= kSomeLoss && !is_detoured(peer);

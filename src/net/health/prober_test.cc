@@ -23,7 +23,7 @@ struct Node {
 
 // Node 0 doubts so many peers, outside its sample, and its links to them lose packets. Returns how
 // many of them it goes round at once, at most.
-size_t most_bypassed(size_t lossy_links) {
+size_t most_bypassed(size_t lossy_links, Duration lossy_for = 1h) {
   std::vector<NodeId> peers = first_nodes(kNodes);
   std::erase_if(peers, [](NodeId node) { return node % 10 == 0; });
   peers.resize(lossy_links);
@@ -47,6 +47,7 @@ size_t most_bypassed(size_t lossy_links) {
   };
   size_t most = 0;
   for (int i = 0; i < 20; ++i) {
+    if (i * 500ms == lossy_for) world.fabric().heal();
     world.run_for(500ms);
     most = std::max<size_t>(most, std::ranges::count_if(peers, is_bypassed));
   }
@@ -57,6 +58,8 @@ TEST(Prober, GoesRoundAFewLossyLinksButSendsNoHelperToDialMostOfASparseCluster) 
   EXPECT_EQ(most_bypassed(5), 5);
   EXPECT_LE(most_bypassed(80), 24);
 }
+
+TEST(Prober, ABurstOfLossInASparseClusterChangesNoWay) { EXPECT_EQ(most_bypassed(16, 1500ms), 0); }
 
 }  // namespace
 }  // namespace tidecp::health
