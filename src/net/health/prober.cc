@@ -31,6 +31,9 @@ size_t most_links(const net::Topology& topology, size_t nodes) {
 
 constexpr int kRoundsToTrustHelper = 2;
 
+// If more links have lately resent anything, the network is congested.
+constexpr size_t kMostLinksResendingAlone = 12;
+
 // A link may pass small packets and no full ones. So the probes of a jammed link fill a packet,
 // even a jumbo frame.
 constexpr size_t kPaddingBytes = 9'216;
@@ -355,13 +358,14 @@ bool Prober::can_help(NodeId helper, const Link& lossy) const {
 }
 
 // A wrong guess costs only some bytes, so a little loss is evidence enough. But in a sparse cluster
-// it costs new connections, and every burst of bulk data loses packets on some links. The best
-// helpers are the nodes that the peer samples, since both of their links are then measured.
+// it costs new connections, and where many links lose a few packets, some lose more by chance. The
+// best helpers are the nodes that the peer samples, since both of their links are then measured.
 void Prober::bypass_lossy_links() {
-  const auto is_worth_bypassing = [this](NodeId peer, const Link& link) {
+  const int enough = resent_lately_.size() > kMostLinksResendingAlone ? kHeavyLoss : kSomeLoss;
+  const auto is_worth_bypassing = [&](NodeId peer, const Link& link) {
     if (link.bypass) return link.followed_for > 0;
     if (rpc_.topology().is_sparse(company_.members.size()))
-      return lossy_rounds(link) >= kHeavyLoss && !is_detoured(peer);
+      return lossy_rounds(link) >= enough && !is_detoured(peer);
     // The worst links seldom answer a probe, but a cut one would pass nothing on any lane.
     const Duration lately = company_.silence / 2;
     const bool is_open = link.unanswered > 0 && rpc_.last_heard(peer) + lately > rpc_.env().now() &&
@@ -395,9 +399,12 @@ void Prober::bypass_lossy_links() {
 }
 
 void Prober::measure_loss() {
+  for (int& rounds : std::views::values(resent_lately_)) --rounds;
+  std::erase_if(resent_lately_, [](const auto& it) { return it.second == 0; });
   std::vector<const Link*> telling;
   for (const NodeId peer : company_.voters) {
     const auto [sent, resent, jammed] = rpc_.env().network().take_transmissions(peer);
+    if (resent > 0) resent_lately_[peer] = kProbeWindow;
     const bool has_resent = resent * kTolerableResendOdds > sent;
     if (has_resent && !is_fully_probed() && !is_unreachable(peer) &&
         rpc_.last_heard(peer) + company_.silence > rpc_.env().now()) {

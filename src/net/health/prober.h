@@ -132,6 +132,7 @@ class Prober {
   const std::function<Company()> ask_company_;
   Company company_;
   std::map<NodeId, Link> links_;
+  std::map<NodeId, int> resent_lately_;  // By peer, for how many more rounds that counts.
   Outlook outlook_;
   std::vector<NodeId> cut_off_from_;  // Too many voters, until any is heard after `cut_off_at_`.
   Time cut_off_at_;

@@ -59,7 +59,9 @@ TEST(Prober, GoesRoundAFewLossyLinksButSendsNoHelperToDialMostOfASparseCluster) 
   EXPECT_LE(most_bypassed(80), 24);
 }
 
-TEST(Prober, ABurstOfLossInASparseClusterChangesNoWay) { EXPECT_EQ(most_bypassed(16, 1500ms), 0); }
+TEST(Prober, ABurstOfLossOnManyLinksOfASparseClusterChangesNoWay) {
+  EXPECT_EQ(most_bypassed(22, 1500ms), 0);
+}
 
 }  // namespace
 }  // namespace tidecp::health
