@@ -52,3 +52,15 @@ Each run read every file that it kept, to find rot. That is 12 TB for a month of
 
 A file that was written after the manifest, or has the wrong size, is always read. So is at least a gigabyte, and with it all of a small folder. A nightly run reads a twenty-fourth of the folder, which is about what a month's history gains in a day.
 The price is that silent rot in a large folder may now stay for 30 days. `restore` still checks everything first. This was counted in a test, and not timed at size.
+
+### Can it be as safe as before?
+
+Not in the same time: rot in a byte shows only to someone who reads it.
+
+| Option, none timed | Outcome |
+|---|---|
+| Commit first, and then read the rest | The cluster is let go early, but the command takes as long as in 0.7.0 |
+| Parity in the folder, so that `restore` mends what nobody saw | The only way to have both. It is a new stored format, and was not built |
+| **Say so, and let `--check-all` read everything** | Kept. A run also prints how much it left unread |
+
+Reading the code for this showed that the 30 days did not hold either. An arc began at the *end* of the last run, with a quarter added. An hourly backup that takes 20 minutes skipped a sixth of the circle, and the same sixth in each cycle. A file that was written to during a run, after its check, also passed for unchanged. A run now dates its files and the manifest to its start.

@@ -1,6 +1,7 @@
 """`backup` and `restore`, on running clusters."""
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -106,6 +107,20 @@ def test_damage_is_named_and_the_next_backup_mends_it(
     back_up(cluster, folder)
     tidecp("restore", *TAKE_OVER, "--url", empty.urls[0], folder)
     assert contents(settled(empty)) == contents(settled(cluster))
+
+
+def test_check_all_finds_rot_that_left_no_trace(cluster: Cluster, backup: Path, tmp_path: Path) -> None:
+    folder = shutil.copytree(backup, tmp_path / "rotten")
+    back_up(cluster, folder)
+    sound = {path: path.read_bytes() for path in folder.glob("*.*")}
+    for path in sound:
+        written = path.stat().st_mtime_ns
+        flip_a_bit(path)
+        os.utime(path, ns=(written, written))
+    tidecp("backup", "--check-all", "--url", cluster.urls[0], folder)
+    kept = sound.keys() & set(folder.iterdir())
+    assert kept
+    assert all(path.read_bytes() == sound[path] for path in kept)
 
 
 def test_a_backup_suits_only_its_own_kind_of_tensor(backup: Path, start_cluster: StartCluster) -> None:

@@ -279,6 +279,26 @@ TEST_F(Transfers, ABackupReadsOnlyTheFilesThatHaveChangedOrWhoseTurnItIs) {
   EXPECT_NO_THROW(read());
 }
 
+TEST_F(Transfers, TheNextBackupAnswersForWhatHappenedDuringTheLast) {
+  namespace fs = std::filesystem;
+  found(3);
+  clients().start();
+  world().run_for(10s);
+  ASSERT_TRUE(clients().finish(60s));
+  SimulatedLink link(cluster());
+  std::optional<fs::file_time_type> first_read_at;
+  link.before_request = [&](std::string_view path) {
+    if (!first_read_at && (path == backup::ReadLog::kPath || path == backup::ReadObject::kPath))
+      first_read_at = fs::file_time_type::clock::now();
+  };
+  const backup::Manifest::Object object = back_up(link, folder_).manifest.objects.back();
+  const std::string name = backup::object_name(object.id);
+  EXPECT_LE(folder_.last_run_at().value(), first_read_at.value());
+  EXPECT_TRUE(folder_.seems_unchanged(name, object.bytes));
+  fs::last_write_time(folder_.path() / name, *first_read_at);
+  EXPECT_FALSE(folder_.seems_unchanged(name, object.bytes));
+}
+
 TEST_F(Transfers, NameFullDisksAndSucceedOnceThereIsRoom) {
   const auto set_capacity = [&](uint64_t bytes) {
     for (const NodeId node : cluster().members()) drive(node).conditions().capacity_bytes = bytes;

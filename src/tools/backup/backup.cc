@@ -14,13 +14,13 @@ using fragments::Receipt;
 class Turn {
  public:
   Turn(const Folder& folder, uint64_t bytes, const CheckPolicy& policy) {
-    // The manifest's time is the end of the last run, and its arc ended with its start.
+    // Where no date can be set, the manifest has that of the last run's end.
     constexpr double kOverlap = 1.25;
     const auto now = std::filesystem::file_time_type::clock::now();
     const auto in_cycles = [&](auto time) {
       return std::chrono::duration<double>(time) / policy.cycle;
     };
-    const double passed = in_cycles(now - folder.committed_at().value_or(now));
+    const double passed = in_cycles(now - folder.last_run_at().value_or(now));
     end_ = in_cycles(now.time_since_epoch());
     length_ = passed < 0 ? 1 : std::max(kOverlap * passed, policy.least_bytes / (bytes + 1.0));
   }
@@ -139,6 +139,7 @@ BackupReport back_up(Link& link, Folder& folder, bool takes_over, const CheckPol
   for (const Receipt& receipt : listing.log) bytes += stored_bytes(receipt);
   for (const Manifest::Object& object : manifest.objects) bytes += object.bytes;
 
+  folder.begin_run();
   Lease lease(link, manifest.id, bytes);
   Copier copier(link, folder, lease, manifest.id, Turn(folder, bytes, policy));
   std::optional<Owner> owner;

@@ -69,7 +69,7 @@ Owner Folder::owner() const {
             .milestone = {.version = manifest.version, .batches = manifest.batches}});
 }
 
-std::optional<fs::file_time_type> Folder::committed_at() const {
+std::optional<fs::file_time_type> Folder::last_run_at() const {
   std::error_code missing;
   const fs::file_time_type time = fs::last_write_time(path_ / kManifest, missing);
   return missing ? std::nullopt : std::optional(time);
@@ -78,7 +78,7 @@ std::optional<fs::file_time_type> Folder::committed_at() const {
 bool Folder::seems_unchanged(const std::string& name, uint64_t bytes) const {
   std::error_code failure;
   return fs::file_size(path_ / name, failure) == bytes + sizeof(uint64_t) &&
-         fs::last_write_time(path_ / name, failure) < committed_at() && !failure;
+         fs::last_write_time(path_ / name, failure) <= last_run_at() && !failure;
 }
 
 Folder::ManifestFile Folder::read_manifest() const {
@@ -128,6 +128,7 @@ void Folder::prune(const Manifest& next) {
 
 Folder::Writer::Writer(const Folder& folder, const std::string& name)
     : path_(folder.path() / name),
+      date_(folder.run_began_at_),
       file_(open((path_ + kUnfinished).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
             path_),
       checksum_(name) {}
@@ -145,6 +146,8 @@ void Folder::Writer::append(BytesView bytes) {
 
 void Folder::Writer::finish(absl::FunctionRef<void()> before_naming) {
   os::write_all(file_.get(), checksum_.digest(), path_);
+  std::error_code refused;  // Some mounts allow no dates to be set.
+  if (date_) fs::last_write_time(path_ + kUnfinished, *date_, refused);
   before_naming();
   os::checked(rename((path_ + kUnfinished).c_str(), path_.c_str()), "rename", path_);
 }

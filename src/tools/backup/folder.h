@@ -45,10 +45,14 @@ class Folder {
   // Of the manifest, which must exist. For format 1 it is as much as that tells.
   Owner owner() const;
 
-  // When that was written. Nothing if there is none.
-  std::optional<std::filesystem::file_time_type> committed_at() const;
+  // Call it before a run looks at any file. All that the run writes is dated to this moment, so the
+  // next one also answers for whatever happened meanwhile.
+  void begin_run() { run_began_at_ = std::filesystem::file_time_type::clock::now(); }
 
-  // Whether a file has so many bytes, and has not been written to since the manifest was.
+  // When the run began that wrote the manifest. Nothing if there is none.
+  std::optional<std::filesystem::file_time_type> last_run_at() const;
+
+  // Whether a file has so many bytes, and nothing but that run has written to it since then.
   bool seems_unchanged(const std::string& name, uint64_t bytes) const;
 
   // Gives a file's bytes to the sink. Throws kCorrupt, perhaps only after the last of them, if it
@@ -79,6 +83,7 @@ class Folder {
 
   const std::filesystem::path path_;
   const os::Descriptor descriptor_;
+  std::optional<std::filesystem::file_time_type> run_began_at_;
 };
 
 class Folder::Writer {
@@ -91,6 +96,7 @@ class Folder::Writer {
 
  private:
   const std::string path_;
+  const std::optional<std::filesystem::file_time_type> date_;
   const os::Descriptor file_;
   Checksum checksum_;
   uint64_t unsynced_bytes_ = 0;
