@@ -100,6 +100,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Prices, budgets and spilling](memory-budgets.md)
 - [Sixteen bytes of disk, and when to save](disk.md)
 - [The memory of a load](memory-of-a-load.md)
+- [The margin of small nodes](margin-of-small-nodes.md)
 
 ## Retention and the history
 

@@ -23,7 +23,7 @@ Sample = tuple[list[int], float]  # Offsets in the program, the innermost first,
 def read_profile(path: Path) -> tuple[str, list[Sample]]:
     """The program, and its samples."""
     stacks, _, maps = path.read_text().partition("MAPPED_LIBRARIES:")
-    own = re.findall(r"(\w+)-(\w+) .* (\S+/tidecp)\n", maps)
+    own = re.findall(r"(\w+)-(\w+) .* (\S+/tidecp[^/\s]*)\n", maps)
     start, end = int(own[0][0], 16), int(own[-1][1], 16)
     period = int(stacks.split()[0].split("/")[1])
     samples = []

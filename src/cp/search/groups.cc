@@ -144,13 +144,12 @@ class Grower {
 
 }  // namespace
 
-PerMode cosines_of(const PerMode& grams) {
-  PerMode cosines;
-  for (const Small& gram : grams) {
+PerMode cosines_of(PerMode grams) {
+  for (Small& gram : grams) {
     const Eigen::VectorXd scale = inverse_norms(gram);
-    cosines.emplace_back(scale.asDiagonal() * gram * scale.asDiagonal());
+    gram = scale.asDiagonal() * gram * scale.asDiagonal();
   }
-  return cosines;
+  return grams;
 }
 
 double worth_of(std::span<const Eigen::Index> terms, std::span<const double> worth) {

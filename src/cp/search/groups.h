@@ -24,7 +24,8 @@ struct Group {
   auto operator<=>(const Group&) const = default;
 };
 
-PerMode cosines_of(const PerMode& grams);
+// It works in place, since an inventory's Gram matrices take up to 35 MB, which cannot spill.
+PerMode cosines_of(PerMode grams);
 
 double worth_of(std::span<const Eigen::Index> terms, std::span<const double> worth);
 

@@ -139,7 +139,7 @@ class Inventory {
     };
     size_t freed = 0;
     for (const auto& [terms, columns, is_loose] :
-         crossing_groups(cosines_of(grams), worth, all, rank_,
+         crossing_groups(cosines_of(std::move(grams)), worth, all, rank_,
                          Widths::up_to(kLargestFold, model_.settings).most)) {
       has_groups_ = true;
       if (worth_of(terms, worth) <= columns * weakest) continue;

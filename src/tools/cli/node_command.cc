@@ -14,6 +14,7 @@
 #include "base/spill.h"
 #include "base/timeline.h"
 #include "env/os/durable.h"
+#include "env/os/program_pages.h"
 #include "env/os/real_env.h"
 #include "node/node.h"
 #include "serve/server.h"
@@ -214,7 +215,8 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
       []() -> size_t { return allocator_bytes() + tensor::Pages::mapped_bytes(); });
 }
 
-// The resident pages of libcurl, cjose and what they load, which a simulated node lacks.
+// The pages of libcurl, cjose and what they load, which a simulated node lacks. They return with
+// the first sign-in.
 constexpr double kWebLibraryBytes = 6e6;
 
 [[noreturn]] void run(const Flags& flags) {
@@ -262,6 +264,7 @@ constexpr double kWebLibraryBytes = 6e6;
   options.self = machine.self = seat.id;
   if (!flags.node.timeline().empty()) timeline::start(flags.node.timeline(), seat.id);
   os::RealEnv env(machine);
+  os::release_program_pages();
   start_spilling(flags, options, env);
   // Its tasks run until the process ends, so it is never destroyed.
   auto* node = locked(env, [&] { return new node::Node(env, options); });
