@@ -192,18 +192,6 @@ std::vector<fragments::Receipt> HistoryBook::receipts() const {
   return all;
 }
 
-bool HistoryBook::is_safe(std::span<const fragments::NodeSet> configurations) const {
-  return std::ranges::all_of(receipts(), [&](const fragments::Receipt& receipt) {
-    return ledger::is_safe(receipt, configurations);
-  });
-}
-
-bool HistoryBook::is_damaged() const {
-  bool any = false;
-  for_each_stripe(*this, [&](const Stripe& stripe) { any |= stripe.damaged; });
-  return any;
-}
-
 void HistoryBook::name_objects(ObjectNames& names) const {
   for (const Pack& pack : parts.packs) names.insert(pack.extent.object);
 }

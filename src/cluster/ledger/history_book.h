@@ -121,8 +121,6 @@ struct HistoryBook {
 
   uint64_t late_entries() const;
   std::vector<fragments::Receipt> receipts() const;
-  bool is_safe(std::span<const fragments::NodeSet> configurations) const;
-  bool is_damaged() const;
   void name_objects(ObjectNames& names) const;
 
   // Call it as that stripe is admitted.

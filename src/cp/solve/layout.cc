@@ -142,12 +142,6 @@ Shards Layout::read(const Model& model) const {
   return rows;
 }
 
-factors::Rows Layout::written(const factors::Rows& stored, int mode, const Matrix& own) const {
-  if (!alone()) return stored.with(mode, keys(mode), own);
-  // A store's labels include some that no cell names. They get no row.
-  return stored.with(mode, keys(mode), own, [&](size_t i) { return named_[mode].contains(i); });
-}
-
 factors::Rows Layout::written(const factors::Rows& stored, int mode, const PackedRows& own) const {
   static constexpr std::array<factors::Word, factors::kMaxRowWords> kZeros{};
   std::vector<const factors::Word*> rows(keys(mode).size(), kZeros.data());

@@ -68,7 +68,6 @@ class Layout {
 
   // Local: this member's own rows of a mode, from and to their stored form.
   tensor::Matrix read(const factors::Rows& stored, int mode) const;
-  factors::Rows written(const factors::Rows& stored, int mode, const tensor::Matrix& own) const;
   factors::Rows written(const factors::Rows& stored, int mode, const PackedRows& own) const;
 
   // Local: a model's rows with their scales applied, for one mode or, with no copies yet, for all.

@@ -74,11 +74,6 @@ void PackedRows::add(PackedRows other) {
   std::ranges::move(other.parcels_, std::back_inserter(parcels_));
 }
 
-void PackedRows::sum_with(PackedRows other) {
-  add(std::move(other));
-  overlap_ = true;
-}
-
 void PackedRows::multiply(const Eigen::MatrixXd& mix) {
   parallel_for(parcels_.size(), [&](size_t part, int /*slot*/) {
     Parcel& parcel = parcels_[part];

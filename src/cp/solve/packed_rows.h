@@ -39,9 +39,6 @@ class PackedRows {
       absl::FunctionRef<bool(size_t i)> wanted = [](size_t) { return true; });
   void add(PackedRows other);
 
-  // Adds rows to those that their labels may have already.
-  void sum_with(PackedRows other);
-
   // Multiplies each row by a square matrix.
   void multiply(const Eigen::MatrixXd& mix);
 

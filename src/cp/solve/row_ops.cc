@@ -101,14 +101,6 @@ void drop_negative(Matrix& a) {
   in_chunks(a.rows(), [&](size_t i, size_t) { row_of(a, i) = row_of(a, i).max(0.0F) + 0.0F; });
 }
 
-Eigen::MatrixXd weigh(Matrix& a, std::span<const float> weights) {
-  const auto halfway = [&](size_t i, size_t) { row_of(a, i) *= std::sqrt(weights[i]); };
-  in_chunks(a.rows(), halfway);
-  Eigen::MatrixXd gram = tensor::gram(a);
-  in_chunks(a.rows(), halfway);
-  return gram;
-}
-
 void subtract(const Matrix& a, const Matrix& b, Matrix& out) {
   in_chunks(a.rows(), [&](size_t i, size_t) { row_of(out, i) = row_of(a, i) - row_of(b, i); });
 }

@@ -42,9 +42,6 @@ void scale_columns(const tensor::Matrix& a, const Eigen::VectorXd& factors,
 // Zeroes the negative entries.
 void drop_negative(tensor::Matrix& a);
 
-// Multiplies each row by its weight. Returns A'WA, for A as it was.
-Eigen::MatrixXd weigh(tensor::Matrix& a, std::span<const float> weights);
-
 // out = a - b. `out` has the same shape, and may be either.
 void subtract(const tensor::Matrix& a, const tensor::Matrix& b, tensor::Matrix& out);
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cp/model.h"
-
 namespace tidecp::cp {
 namespace {
 
@@ -63,12 +61,6 @@ void sum_over(Team& team, const std::vector<Small*>& parts) {
   const Bytes total = team.broadcast(team.reduce(packed(parts), add));
   for (Small* part : parts) part->setZero();
   add_packed(total, parts);
-}
-
-PerMode agreed_mix(Team& team, const PerMode& grams, size_t width, Remix remix) {
-  const auto mix = team.agree(flattened(team.is_root() ? remix(grams) : PerMode()));
-  expect_shape(mix, grams.size(), grams[0].cols() * width);
-  return unflattened(mix, grams[0].cols());
 }
 
 }  // namespace tidecp::cp

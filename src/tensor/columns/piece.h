@@ -31,11 +31,6 @@ inline bool precedes(const Tuple& a, const Tuple& b) {
   return rest_a != rest_b ? rest_a < rest_b : a[4] < b[4];
 }
 
-inline uint64_t hash_cell(const Tuple& cell, uint64_t seed = 0) {
-  return mix(mix(head(cell) + seed) + (uint64_t{cell[2]} << 32 | cell[3]) +
-             cell[4] * 0x9e3779b97f4a7c15);
-}
-
 // One change to one cell's count.
 struct Piece {
   Tuple cell;
