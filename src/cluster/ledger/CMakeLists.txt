@@ -2,5 +2,4 @@ tidecp_folder(ledger USES access consensus fragments partition versions findings
 file(GLOB formats CONFIGURE_DEPENDS formats/*.cc)
 target_sources(ledger PRIVATE ${formats})
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
-target_link_libraries(ledger_bench PRIVATE PkgConfig::jemalloc)
 target_link_libraries(cursor_bench PRIVATE PkgConfig::jemalloc)
