@@ -186,20 +186,4 @@ void Page::check_cells() const {
   }
 }
 
-void Page::decode_values(size_t block, tensor::Block& out) const {
-  const Column& column = counts(block);
-  const tensor::ValueTable& value = tensor::ValueTable::of(directory_.summary.values);
-  out.size = column.size;
-  out.value.fill(0);
-  if (column.coding.style != Style::kDoubles) {
-    alignas(64) std::array<uint32_t, kBlockCells> whole{};
-    column.numbers(whole.data());
-    return tensor::add_values(out, whole, 1, value);
-  }
-  BlockCounts doubles;
-  decode_counts(block, doubles);
-  if (value.values() == tensor::Values::kLog1p) return tensor::add_log1p(out, doubles, 1);
-  for (size_t i = 0; i < out.size; ++i) out.value[i] = static_cast<float>(value(doubles[i]));
-}
-
 }  // namespace tidecp::sealed

@@ -45,7 +45,6 @@ class Page {
   void decode_numbers(size_t block, tensor::Block& out) const;
 
   void decode_counts(size_t block, BlockCounts& out) const;
-  void decode_values(size_t block, tensor::Block& out) const;
 
   // Only decode_counts() checks that counts in the style kDoubles are finite.
   const tensor::Column& counts(size_t block) const {

@@ -1,7 +1,6 @@
 #include "sealed/search.h"
 
 #include "sealed/selection.h"
-#include "tensor/kernels/block_kernels.h"
 
 namespace tidecp::sealed {
 namespace {
@@ -23,23 +22,6 @@ std::span<const uint8_t> modes_of(const Reader& reader) {
 }
 
 }  // namespace
-
-void scan(const Reader& reader, const Filter& filter,
-          absl::FunctionRef<void(const Block&)> visitor) {
-  const Selection selection = select(reader, filter);
-  LazyKeys keys(reader);
-  Block block{};
-  reader.read_pages(selection.pages(), [&](const Page& page) {
-    for (size_t number = 0; number < page.blocks(); ++number) {
-      const Marks passed = selection.choose(page, number, modes_of(reader), keys, block);
-      if (passed.empty()) continue;
-      page.decode_values(number, block);
-      if (passed.count() < block.size) tensor::sift_block(block, reader.summary().modes, passed);
-      visitor(block);
-    }
-    return true;
-  });
-}
 
 void search(const Reader& reader, const Filter& filter,
             absl::FunctionRef<bool(const tensor::Entries&)> visitor) {

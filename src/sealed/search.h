@@ -18,13 +18,8 @@ struct Filter {
   std::array<std::optional<flows::KeyRanges>, kMaxModes> keys;
 };
 
-// Calls the visitor with the cells that pass, as the file's numbers and their values. No block is
-// empty, and its cells ascend. It reads only the pages that the index lists for every mode of the
-// filter.
-void scan(const Reader& reader, const Filter& filter,
-          absl::FunctionRef<void(const tensor::Block&)> visitor);
-
-// The same with keys and counts, a page at a time, for as long as the visitor returns true.
+// Calls the visitor with the keys and counts of the cells that pass, a page at a time, for as long
+// as it returns true. It reads only the pages that the index lists for every mode of the filter.
 void search(const Reader& reader, const Filter& filter,
             absl::FunctionRef<bool(const tensor::Entries&)> visitor);
 

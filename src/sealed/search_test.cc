@@ -146,28 +146,14 @@ TEST_P(RandomStore, AFileHasOnlyItsTimes) {
   EXPECT_EQ(searched(sample.reader), filtered(counts_, filter, shape_.atom));
 }
 
-TEST_P(RandomStore, ASearchAndAScanGiveWhatPassesTheFilter) {
+TEST_P(RandomStore, ASearchGivesWhatPassesTheFilter) {
   const Sample sample(store_, shape_.policy);
-  std::vector<std::vector<Key>> keys(shape_.modes);
-  for (int mode = 0; mode < shape_.modes; ++mode) keys[mode] = sample.reader.read_keys(mode);
   int with_cells = 0;
   for (int trial = 0; trial < 100; ++trial) {
     const Filter filter = any_filter();
-    Counts expected = filtered(counts_, filter, shape_.atom);
+    const Counts expected = filtered(counts_, filter, shape_.atom);
     with_cells += !expected.empty();
     ASSERT_EQ(searched(sample.reader, filter), expected) << trial;
-    scan(sample.reader, filter, [&](const tensor::Block& block) {
-      for (size_t i = 0; i < block.size; ++i) {
-        std::vector<Key> cell(shape_.modes);
-        for (int mode = 0; mode < shape_.modes; ++mode)
-          cell[mode] = keys[mode][block.index[mode][i]];
-        const auto item = expected.extract(cell);
-        ASSERT_FALSE(item.empty()) << trial;
-        const double value = value_of(shape_.values, item.mapped());
-        ASSERT_NEAR(block.value[i], value, 1e-5 * std::abs(value));
-      }
-    });
-    ASSERT_TRUE(expected.empty()) << trial;
   }
   EXPECT_GT(with_cells, 30);
 }
