@@ -38,9 +38,6 @@ class HostSets {
   HostSets(HostSetCache& cache, Shared<networks::Table> table, flows::Sites sites)
       : cache_(cache), table_(std::move(table)), sites_(std::move(sites)) {}
 
-  const Shared<networks::Table>& table() const { return table_; }
-  const flows::Sites& sites() const { return sites_; }
-
   HostSet of_sites(const Names& names) const;
   HostSet of_other_sites(const Names& names) const;
 

@@ -28,7 +28,6 @@ class PackedRows {
   PackedRows(size_t labels, size_t cols, std::vector<Parcel> parcels = {}, bool overlap = false)
       : labels_(labels), cols_(cols), overlap_(overlap), parcels_(std::move(parcels)) {}
 
-  size_t labels() const { return labels_; }
   size_t cols() const { return cols_; }
   tensor::LabelSet named() const;  // The labels that have a row.
 

@@ -37,8 +37,7 @@ struct Piece {
   double before;
   double after;
 
-  // Makes this the two changes in turn. Unrelated changes add up.
-  void extend(const Piece& later) { after = extended(after, later.before, later.after); }
+  // A count after a later change. Unrelated changes add up.
   static double extended(double count, double before, double after) {
     return before == count ? after : sum(count, after - before);
   }

@@ -42,7 +42,6 @@ class Feed final : public Log::Listener {
   Stream* stream() const { return stream_.get(); }  // Null before it begins, and after a fault.
   bool is_overdue() const { return stream_ && stream_->scanner().is_overdue(); }
   const parsers::Tally& tally() const { return now_.tally; }
-  bool has_failed() const { return now_.failed_files > 0; }
 
  private:
   void begin();
