@@ -229,6 +229,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Fuzzing the decoders](fuzzing.md)
 - [The stages of CI](ci.md)
 - [The time that a build takes](build-time.md)
+- [The size of the source in 0.8.0](size-of-the-source.md)
 - [Tests that fail by chance](chance-failures.md)
 - [A rare fault gets a test of its own](rare-faults-in-random-seeds.md)
 - [Reviews of the tests that changed](review-of-changed-tests.md)
