@@ -8,8 +8,8 @@ Usage: on_machines.sh COMMAND
 
   nodes MACHINE [FLAGS]    On each of MACHINES, counted from 0: start its nodes
   init                     Once: found the cluster
-  load SENDER SENDERS      On each sender, counted from 0: send its part of the preload
-  timed FROM [FLAGS]       On one sender: the benchmark, from that entry of the stream
+  load MACHINE             On each of MACHINES: send its part of the preload to its own nodes
+  timed FROM [FLAGS]       On another machine: the benchmark, from that entry of the stream
   plan                     Print the stream, whose preload ends at --to
 
 MACHINES     Their names, between spaces       KEYS     A folder made by tidecp keys
@@ -17,13 +17,13 @@ FOLDER       For the nodes' data               RESULTS  For logs and timelines
 NODES_EACH   Nodes on a machine [1]            ZONES    Machines take these in turn [1]
 WINDOW       Nonzeros [30G]                    SEED     Of the stream [1]
 TIMED        Seconds of the first run [360]    TIDECP   The program [tidecp]
-BATCH        Entries, in the preload [100k]    IN_FLIGHT  Batches of each generator [75]
+BATCH        Entries, in the preload [100k]    IN_FLIGHT  Batches of each machine [20]
 END
 }
 
 : "${NODES_EACH:=1}" "${ZONES:=1}" "${WINDOW:=30G}" "${SEED:=1}" "${TIMED:=360}" "${TIDECP:=tidecp}"
-: "${BATCH:=100k}" "${IN_FLIGHT:=75}"
-readonly FIRST_PORT=7000 GENERATORS=4
+: "${BATCH:=100k}" "${IN_FLIGHT:=20}"
+readonly FIRST_PORT=7000
 read -ra machines <<<"${MACHINES:-}"
 
 # Each node has a port for clients, and the next for its peers.
@@ -53,15 +53,13 @@ start_nodes() {
   done
 }
 
+# A batch's body is a third of its traffic, so each machine makes the batches that its nodes take.
 load() {
-  local copy stream pid pids=()
+  local stream copies=${#machines[@]}
   read -ra stream <<<"$(plan)"
-  for ((copy = $1 * GENERATORS; copy < ($1 + 1) * GENERATORS; ++copy)); do
-    client generate "${stream[@]}" --batch-entries "$BATCH" --concurrency "$IN_FLIGHT" \
-      --copies $(($2 * GENERATORS)) --copy "$copy" >"$RESULTS/load-$copy.json" 2>"$RESULTS/load-$copy.log" &
-    pids+=($!)
-  done
-  for pid in "${pids[@]}"; do wait "$pid"; done
+  machines=("${machines[$1]}")
+  client generate "${stream[@]}" --batch-entries "$BATCH" --concurrency "$IN_FLIGHT" \
+    --copies "$copies" --copy "$1" >"$RESULTS/load.json" 2>"$RESULTS/load.log"
 }
 
 timed() {
@@ -73,7 +71,7 @@ timed() {
 case ${1:-} in
   nodes) start_nodes "${@:2}" ;;
   init) client init ;;
-  load) load "$2" "$3" ;;
+  load) load "$2" ;;
   timed) timed "${@:2}" ;;
   plan) plan ;;
   *) usage >&2 && exit 2 ;;
