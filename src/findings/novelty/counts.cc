@@ -2,6 +2,8 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include <bit>
+
 namespace tidecp::patterns {
 namespace {
 
@@ -48,14 +50,43 @@ Anchor SourceCount::anchor() const {
           target & ~kRepeatBits};
 }
 
+// Each step is a loop of its own, so that its cache misses overlap and chance decides no branch.
+void Counts::merge_arrived() {
+  const auto arrived = std::span(arrived_).first(std::exchange(arrived_size_, 0));
+  std::array<Waiting*, std::tuple_size_v<decltype(arrived_)>> slots;
+  for (size_t i = 0; i < arrived.size(); ++i) {
+    const size_t hashed = arrived[i] * 0x9e3779b97f4a7c15 >> (64 - kSettledBits);
+    const bool is_settled = __builtin_unpredictable(sightings_in(arrived[i]) == kSettled);
+    slots[i] = &waiting_[is_settled ? hashed : kSettledSlots + hashed % kYoungSlots];
+    __builtin_prefetch(slots[i], 1);
+  }
+  std::array<Waiting, slots.size()> evicted;
+  size_t size = 0;
+  for (size_t i = 0; i < arrived.size(); ++i) {
+    const Waiting old = evicted[size] = *slots[i];
+    const uint32_t stays = int{old.target == arrived[i]} & int{old.fibres < kMostFibres};
+    size += 1 - stays;
+    *slots[i] = {arrived[i], (old.fibres & -stays) + 1};
+  }
+  for (const Waiting it : std::span(evicted).first(size)) flush(it);
+}
+
+void Counts::flush(Waiting words) {
+  const size_t part = part_of(words.target, parts_.size());
+  for (uint32_t left = words.fibres; left != 0; left &= left - 1)
+    append(part, &Part::targets, words.target | std::countr_zero(left));
+}
+
 std::vector<std::vector<Counts::Part>> Counts::deal(Team& team, std::vector<Counts> by_thread) {
   const size_t own_parts = parts_of_member(team.size());
   std::vector<std::vector<Part>> pieces(own_parts);
   std::vector<wire::Writer> writers(team.size());
   for (Counts& counts : by_thread) {
+    counts.merge_arrived();
     for (const Waiting it : std::exchange(counts.waiting_, {})) counts.flush(it);
-    for (size_t i = 0; i < counts.parts_.size(); ++i) {
-      Part part = std::move(counts.parts_[i]);
+    for (size_t i = 0; Part & it : counts.parts_) counts.full_.emplace_back(i++, std::move(it));
+    for (auto& [i, piece] : counts.full_) {
+      Part part = std::move(piece);
       if (part.targets.empty() && part.sources.empty()) continue;
       if (i / own_parts == team.seat()) {
         pieces[i % own_parts].push_back(std::move(part));

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <bit>
-
 #include "base/team.h"
 #include "findings/novelty/target.h"
 
@@ -34,14 +32,11 @@ class Counts {
   static size_t parts_of_member(size_t members) { return std::max<size_t>(1, 64 / members); }
 
   void add(Target target) {
-    const size_t hashed = target * 0x9e3779b97f4a7c15 >> (64 - kSettledBits);
-    const bool is_settled = sightings_in(target) == kSettled;
-    Waiting& it = waiting_[is_settled ? hashed : kSettledSlots + hashed % kYoungSlots];
-    if (it.target != target || it.fibres == kMostFibres) flush(std::exchange(it, {target}));
-    ++it.fibres;
+    arrived_[arrived_size_++] = target;
+    if (arrived_size_ == arrived_.size()) merge_arrived();
   }
   void add(const SourceCount& count) {
-    parts_[part_of(count.source, parts_.size())].sources.push_back(count);
+    append(part_of(count.source, parts_.size()), &Part::sources, count);
   }
 
   // Collective. Takes what this member's threads have counted, and returns the pieces of each of
@@ -58,17 +53,31 @@ class Counts {
   static constexpr uint32_t kMostFibres = 1 << kRepeatBits;
 
   struct Waiting {
-    Target target = 0;
-    uint32_t fibres = 0;
+    Target target;
+    uint32_t fibres;
   };
 
-  void flush(Waiting words) {
-    std::vector<Target>& targets = parts_[part_of(words.target, parts_.size())].targets;
-    for (uint32_t left = words.fibres; left != 0; left &= left - 1)
-      targets.push_back(words.target | std::countr_zero(left));
+  // A list that grew for ever would have room for up to twice its items.
+  static constexpr size_t kPieceItems = 4096;
+
+  template <class Item>
+  void append(size_t part, std::vector<Item> Part::* list, Item item) {
+    std::vector<Item>& items = parts_[part].*list;
+    if (items.size() == kPieceItems) [[unlikely]] {
+      full_.emplace_back(part, Part()).second.*list = std::exchange(items, {});
+      items.reserve(kPieceItems);
+    }
+    items.push_back(item);
+    __builtin_prefetch(items.data() + std::min(items.size() + 64 / sizeof item, items.capacity()),
+                       1);
   }
+  void merge_arrived();
+  void flush(Waiting words);
 
   std::vector<Part> parts_;
+  std::vector<std::pair<size_t, Part>> full_;  // Earlier pieces of those.
+  std::array<Target, 256> arrived_{};
+  size_t arrived_size_ = 0;
   std::vector<Waiting> waiting_ = std::vector<Waiting>(kSettledSlots + kYoungSlots);
 };
 

@@ -69,8 +69,10 @@ class Judge {
       : ports_(ports), turn_(turn), rates_(rates) {}
 
   void judge_sources(std::span<const SourceCount> counts) {
+    constexpr size_t kAhead = 8;
     float of_source = kSourcePrior;
     for (size_t first = 0, end = 0; first < counts.size(); first = end) {
+      if (first + kAhead < counts.size()) rates_.prefetch(counts[first + kAhead].anchor());
       const Anchor anchor = counts[first].anchor();
       uint64_t births = 0;
       for (; end < counts.size() && counts[end].anchor() == anchor; ++end)
@@ -87,6 +89,7 @@ class Judge {
 
   // A network counts each host and port once, so that it does not take the bursts of single hosts.
   void judge_network(std::span<const Target> words) {
+    for (const Target word : words) by_port_.prefetch(port_in(word));
     for_each_group(words, kHostBits, [&](std::span<const Target> of_host) { judge_host(of_host); });
     uint32_t births = 0;
     Target last = kRepeatBits;

@@ -27,6 +27,7 @@ Candidates judge(const Counts::Part& part, const PortShares& ports, Rates::Turn 
 // Counts by port, at a cost that follows the ports that have any.
 class PortCounter {
  public:
+  void prefetch(uint32_t port) const { __builtin_prefetch(&counts_[port], 1); }
   void add(uint32_t port, uint32_t count) {
     if (counts_[port] == 0) used_.push_back(port);
     counts_[port] += count;

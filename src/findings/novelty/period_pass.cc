@@ -115,7 +115,10 @@ class PeriodPass::Counter {
     if (first < kept_.fibres.size()) kept_.sources.emplace_back(source_.index, kept_.fibres.size());
     const size_t births = births_.size();
     if (births == 0) return;
-    for (const Target it : births_) ++births_by_port[PortShares::bucket_of(port_in(it))];
+    for (const Target it : births_) {
+      ++births_by_port[PortShares::bucket_of(port_in(it))];
+      by_port_.prefetch(port_in(it));
+    }
     const Range slice = slice_of(source_.key);
     const bool is_whole = range_.first <= slice.first && slice.last <= range_.last;
     const size_t least = is_whole ? kLeastBirths : births > kManyBirths ? 2 : 1;
@@ -191,8 +194,9 @@ PeriodPass::Counted PeriodPass::count(std::span<Memories::Group> groups, size_t 
 
 void PeriodPass::claim(const KeptOfTile& kept, std::span<const Candidate> candidates,
                        const AnchorIndex& index, Claimant& claimant) const {
-  constexpr size_t kAhead = 16;
-  const tensor::Labels& hosts = labels_[kDst];
+  constexpr size_t kAtOnce = 256;
+  std::array<tensor::Index, kAtOnce> indexes;
+  std::array<Key, kAtOnce> hosts;
   const std::span fibres = kept.fibres;
   const float* other_flows = kept.other_flows.data();
   for (size_t i = 0; const auto [source_index, end] : kept.sources) {
@@ -201,12 +205,13 @@ void PeriodPass::claim(const KeptOfTile& kept, std::span<const Candidate> candid
     const uint64_t site = flows::site_of(source);
     const bool has_source = index.has_source(hash);
     for (; i < end; ++i) {
-      if (i + 2 * kAhead < fibres.size()) {
-        hosts.prefetch(fibres[i + 2 * kAhead].host);
-        hosts.prefetch_rest(fibres[i + kAhead].host);
+      if (i % kAtOnce == 0) {
+        const std::span next = fibres.subspan(i, std::min(kAtOnce, fibres.size() - i));
+        std::ranges::transform(next, indexes.begin(), &Kept::host);
+        labels_[kDst].gather(std::span(indexes).first(next.size()), hosts.data());
       }
       const Kept it = fibres[i];
-      const Key host = hosts[it.host];
+      const Key host = hosts[i % kAtOnce];
       const float flows = it.flows == Kept::kOtherFlows ? *other_flows++ : it.flows;
       const Target target =
           target_of(target_of_callee(site, host), it.port, it.sightings, level_of(flows));

@@ -60,6 +60,10 @@ class Rates {
   float observe(const Anchor& anchor, uint32_t births, float prior, Turn turn,
                 std::vector<Candidate>& candidates);
 
+  void prefetch(const Anchor& anchor) const {
+    usual_.prefetch(static_cast<uint32_t>(anchor.digest()));
+  }
+
   void forget_idle(uint32_t tick);
   size_t bytes() const { return kAnchorBytes * (usual_.size() + 2 * bursts_.size()); }
 

@@ -31,12 +31,12 @@ inline constexpr uint32_t kMostLevel = 31;
 constexpr Target host_target(Key host, uint64_t circle) {
   constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
   const uint64_t upper = host.high + circle;
-  const bool is_ipv4 = host.low >> 32 == 0xffff;
+  const uint64_t if_ipv4 = -static_cast<uint64_t>(host.low >> 32 == 0xffff);
   // No two IPv4 networks of one site get the same hash.
   const uint64_t network =
-      ((upper ^ upper >> 32) * kOdd >> 44) + (is_ipv4 ? host.low >> 16 : 0) * 0x9e377;
-  return network << 44 | (is_ipv4 ? host.low & 0xffff : (host.low ^ host.low >> 32) * kOdd >> 48)
-                             << 28;
+      ((upper ^ upper >> 32) * kOdd >> 44) + (if_ipv4 & host.low >> 16) * 0x9e377;
+  const uint64_t hashed = (host.low ^ host.low >> 32) * kOdd >> 48;
+  return network << 44 | ((if_ipv4 & host.low & 0xffff) | (~if_ipv4 & hashed)) << 28;
 }
 
 constexpr Target target_of(Target host, uint32_t port, uint32_t sightings, uint32_t level) {
