@@ -124,6 +124,7 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
                                          stop.get())
                   : surveyor->survey_beacons(team, store, *book, suspected, terms),
               batches};
+    surveyor->drop_busy();
     Past past = *known;
     past.learn(attempt, team, store, deep.surveyed);
     deep.past = Shared(std::move(past));

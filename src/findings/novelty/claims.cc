@@ -22,29 +22,41 @@ void Claims::add(Claims other) {
   for (const auto& [key, block] : other.blocks) blocks.at(key).add(block);
 }
 
-void Claimant::claim(uint32_t anchor, const Fibre& fibre) {
-  Sums& sums = sums_[findings::site_of(fibre.source, fibre.host) << 32 | anchor];
-  const uint32_t weight = weight_of(fibre.flows);
-  sums.factors[flows::kSrc].add(fibre.source, weight);
-  sums.factors[flows::kDst].add(fibre.host, weight);
-  sums.factors[flows::kPort].add({0, fibre.port}, weight);
-  sums.first_seen = std::min(sums.first_seen, fibre.first_seen);
-  sums.weight += weight;
-  sums.flows += fibre.flows;
-  ++sums.cells;
+void Claimant::claim(int slot, uint32_t anchor, const Fibre& fibre) {
+  Waiting& waiting = by_slot_[slot][anchor % kShards];
+  waiting.emplace_back(anchor, fibre);
+  if (waiting.size() == kMostWaiting) flush(waiting, shards_[anchor % kShards]);
+}
+
+void Claimant::flush(Waiting& waiting, Shard& shard) {
+  const std::scoped_lock lock(shard.mutex);
+  for (const auto& [anchor, fibre] : waiting) {
+    Sums& sums = shard.sums[findings::site_of(fibre.source, fibre.host) << 32 | anchor];
+    const uint32_t weight = weight_of(fibre.flows);
+    sums.factors[flows::kSrc].add(fibre.source, weight);
+    sums.factors[flows::kDst].add(fibre.host, weight);
+    sums.factors[flows::kPort].add({0, fibre.port}, weight);
+    sums.first_seen = std::min(sums.first_seen, fibre.first_seen);
+    sums.weight += weight;
+    sums.flows += fibre.flows;
+    ++sums.cells;
+  }
+  waiting.clear();
 }
 
 Claims Claimant::finish(uint64_t period) {
   Claims claims;
-  for (auto& [key, sums] : sums_) {
-    Block& block = claims.blocks[{static_cast<uint32_t>(key), key >> 32}];
-    block = {.periods = {{period, {sums.weight}}},
-             .first_seen = sums.first_seen,
-             .cells = sums.cells,
-             .flows = sums.flows};
-    std::ranges::transform(sums.factors, block.factors.begin(), &FactorBuilder::finish);
+  for (size_t i = 0; i < kShards; ++i) {
+    for (auto& own : by_slot_) flush(own[i], shards_[i]);
+    for (auto& [key, sums] : std::exchange(shards_[i].sums, {})) {
+      Block& block = claims.blocks[{static_cast<uint32_t>(key), key >> 32}];
+      block = {.periods = {{period, {sums.weight}}},
+               .first_seen = sums.first_seen,
+               .cells = sums.cells,
+               .flows = sums.flows};
+      std::ranges::transform(sums.factors, block.factors.begin(), &FactorBuilder::finish);
+    }
   }
-  sums_.clear();
   return claims;
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <mutex>
+
+#include "base/parallel.h"
 #include "findings/patterns/pattern.h"
 
 namespace tidecp::patterns {
@@ -20,7 +23,8 @@ struct Claims {
   void add(Claims other);
 };
 
-// Sums up claimed fibres in bounded memory. One thread may use it.
+// Sums up claimed fibres, in memory that follows the anchors and neither the fibres nor the
+// threads.
 class Claimant {
  public:
   struct Fibre {
@@ -31,7 +35,8 @@ class Claimant {
     uint64_t first_seen = 0;
   };
 
-  void claim(uint32_t anchor, const Fibre& fibre);
+  // Threads may claim at once, each in its own slot of parallel_for().
+  void claim(int slot, uint32_t anchor, const Fibre& fibre);
 
   // The blocks have no anchors and no surprise yet.
   Claims finish(uint64_t period);
@@ -45,7 +50,20 @@ class Claimant {
     double flows = 0;
   };
 
-  absl::flat_hash_map<uint64_t, Sums> sums_;
+  // Threads seldom meet in one shard, since each adds many fibres at once.
+  static constexpr size_t kShards = 32;
+  static constexpr size_t kMostWaiting = 128;
+
+  struct Shard {
+    std::mutex mutex;
+    absl::flat_hash_map<uint64_t, Sums> sums;  // By site and anchor.
+  };
+  using Waiting = std::vector<std::pair<uint32_t, Fibre>>;
+
+  static void flush(Waiting& waiting, Shard& shard);
+
+  std::array<Shard, kShards> shards_;
+  std::vector<std::array<Waiting, kShards>> by_slot_{static_cast<size_t>(thread_count())};
 };
 
 }  // namespace tidecp::patterns

@@ -24,8 +24,8 @@ std::vector<Anchor> anchors_of(const Items& items, auto anchor_of) {
 // One thread's part of count().
 class PeriodPass::Counter {
  public:
-  Counter(PeriodPass& pass, size_t parts, Claimant& claimant)
-      : counts(parts), pass_(pass), terms_(pass.terms_), claimant_(claimant) {}
+  Counter(PeriodPass& pass, size_t parts, int slot)
+      : counts(parts), pass_(pass), terms_(pass.terms_), slot_(slot) {}
 
   void read(size_t tile, FibreMemory& memory) {
     range_ = terms_.store.tiles()[tile].range;
@@ -104,8 +104,9 @@ class PeriodPass::Counter {
     });
     if (first == UINT32_MAX) return false;
     if (terms_.claims) {
-      claimant_.claim(first, {source_.key, pass_.labels_[kDst][fibre.host], port_in(fibre.target),
-                              fibre.flows, born});
+      pass_.claimant_.claim(
+          slot_, first,
+          {source_.key, pass_.labels_[kDst][fibre.host], port_in(fibre.target), fibre.flows, born});
     }
     return true;
   }
@@ -147,7 +148,7 @@ class PeriodPass::Counter {
 
   PeriodPass& pass_;
   const Terms& terms_;
-  Claimant& claimant_;
+  int slot_;
   Range range_;  // Of the tile.
   KeptOfTile kept_;
   Source source_;
@@ -159,8 +160,7 @@ PeriodPass::PeriodPass(const Terms& terms)
     : terms_(terms),
       labels_(terms.store.labels()),
       followed_(anchors_of(terms.followed, &std::pair<Anchor, Burst>::first)),
-      kept_(terms.store.tiles().size()),
-      claimants_(thread_count()) {}
+      kept_(terms.store.tiles().size()) {}
 
 uint64_t PeriodPass::start_at_age(uint32_t age) const {
   const std::span<const Period> learnt = terms_.learnt;
@@ -173,7 +173,7 @@ PeriodPass::Counted PeriodPass::count(std::span<Memories::Group> groups, size_t 
   std::vector<std::optional<Counter>> counters(thread_count());
   parallel_for(groups.size(), [&](size_t i, int slot) {
     Memories::Group& group = groups[i];
-    if (!counters[slot]) counters[slot].emplace(*this, parts, claimants_[slot]);
+    if (!counters[slot]) counters[slot].emplace(*this, parts, slot);
     Counter& counter = *counters[slot];
     counter.fibres = counter.new_fibres = 0;
     if (terms_.learns) group.memory->advance(terms_.period.tick);
@@ -193,7 +193,7 @@ PeriodPass::Counted PeriodPass::count(std::span<Memories::Group> groups, size_t 
 }
 
 void PeriodPass::claim(const KeptOfTile& kept, std::span<const Candidate> candidates,
-                       const AnchorIndex& index, Claimant& claimant) const {
+                       const AnchorIndex& index, int slot) {
   constexpr size_t kAtOnce = 256;
   std::array<tensor::Index, kAtOnce> indexes;
   std::array<Key, kAtOnce> hosts;
@@ -224,8 +224,8 @@ void PeriodPass::claim(const KeptOfTile& kept, std::span<const Candidate> candid
       if (first == UINT32_MAX) continue;
       const bool is_single = candidates[first].anchor.kind == kFibre;
       if (is_single && terms_.known_good.excuses_call(source, host, {0, it.port})) continue;
-      claimant.claim(terms_.followed.size() + first,
-                     {source, host, it.port, flows, start_at_age(is_single ? it.age : 0)});
+      claimant_.claim(slot, terms_.followed.size() + first,
+                      {source, host, it.port, flows, start_at_age(is_single ? it.age : 0)});
     }
   }
 }
@@ -233,11 +233,9 @@ void PeriodPass::claim(const KeptOfTile& kept, std::span<const Candidate> candid
 Claims PeriodPass::claim(std::span<const Candidate> candidates) {
   const AnchorIndex index(anchors_of(candidates, &Candidate::anchor));
   parallel_for(candidates.empty() ? 0 : kept_.size(), [&](size_t tile, int slot) {
-    claim(std::exchange(kept_[tile], {}), candidates, index, claimants_[slot]);
+    claim(std::exchange(kept_[tile], {}), candidates, index, slot);
   });
-  Claims claims;
-  for (Claimant& it : claimants_) claims.add(it.finish(terms_.period.start));
-  return claims;
+  return claimant_.finish(terms_.period.start);
 }
 
 }  // namespace tidecp::patterns

@@ -65,13 +65,13 @@ class PeriodPass {
 
   uint64_t start_at_age(uint32_t age) const;
   void claim(const KeptOfTile& kept, std::span<const Candidate> candidates,
-             const AnchorIndex& index, Claimant& claimant) const;
+             const AnchorIndex& index, int slot);
 
   const Terms& terms_;
   const std::vector<tensor::Labels> labels_;
   const AnchorIndex followed_;
   std::vector<KeptOfTile> kept_;
-  std::vector<Claimant> claimants_;  // By thread.
+  Claimant claimant_;
 };
 
 }  // namespace tidecp::patterns

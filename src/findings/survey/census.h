@@ -28,6 +28,7 @@ class Census {
 
   // Takes these in place of its own, which the next update might have to count in all cells.
   void adopt(BusyHosts busy) { adopted_ = std::move(busy); }
+  void drop_busy() { busy_ = {}; }  // Unless others are adopted, they are then counted anew.
 
   CallerCounter& callers() { return callers_; }
   const BusyHosts& busy() const { return busy_; }

@@ -24,8 +24,9 @@ class DeepSurveyor {
   Surveyed survey_beacons(Team& team, const tensor::CellStore& store, const Book& book,
                           std::vector<Key> destinations, const Terms& terms = {});
 
-  // Saves the next full survey a pass over all cells.
+  // Saves the next full survey a pass over all cells. One that always gets them need not keep any.
   void adopt(BusyHosts busy) { census_.adopt(std::move(busy)); }
+  void drop_busy() { census_.drop_busy(); }
 
  private:
   Census census_;
