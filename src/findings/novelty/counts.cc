@@ -7,6 +7,8 @@
 namespace tidecp::patterns {
 namespace {
 
+constexpr int kHostShift = std::countr_zero(kHostBits);
+
 // In this order a source's own count comes first.
 constexpr std::array kSourceKinds{Anchor::Kind::kSource, Anchor::Kind::kSourceHost,
                                   Anchor::Kind::kSourcePort};
@@ -23,6 +25,32 @@ std::vector<Item> get_raw(wire::Reader& reader) {
   const size_t bytes = items.size() * sizeof(Item);
   reader.raw(bytes).copy(reinterpret_cast<char*>(items.data()), bytes);
   return items;
+}
+
+void sort_targets(std::span<Target> targets) {
+  thread_local const hwy::Sorter sorter;
+  sorter(targets.data(), targets.size(), hwy::SortAscending());
+}
+
+// Nearly all that a search sends are these. In order, one takes little more than half a word: its
+// host's distance from the last, and then its other bits, of which the least often set come first.
+void put_targets(wire::Writer& writer, std::span<Target> targets) {
+  sort_targets(targets);
+  writer.varint(targets.size());
+  for (Target last = 0; const Target it : targets) {
+    writer.varint((it >> kHostShift) - (std::exchange(last, it) >> kHostShift));
+    writer.varint((it & kRepeatBits) << 24 | (it & ~kHostBits) >> 4);
+  }
+}
+
+std::vector<Target> get_targets(wire::Reader& reader) {
+  std::vector<Target> targets(reader.count());
+  for (Target host = 0; Target & it : targets) {
+    host += reader.varint() << kHostShift;
+    const uint64_t rest = reader.varint();
+    it = host | (rest << 4 & ~kHostBits) | (rest >> 24 & kRepeatBits);
+  }
+  return targets;
 }
 
 template <class Item>
@@ -94,7 +122,7 @@ std::vector<std::vector<Counts::Part>> Counts::deal(Team& team, std::vector<Coun
       }
       wire::Writer& writer = writers[i / own_parts];
       writer.varint(i % own_parts);
-      put_raw(writer, part.targets);
+      put_targets(writer, part.targets);
       put_raw(writer, part.sources);
     }
   }
@@ -105,7 +133,7 @@ std::vector<std::vector<Counts::Part>> Counts::deal(Team& team, std::vector<Coun
     for (wire::Reader reader(bytes); !reader.rest().empty();) {
       const uint64_t part = reader.varint();
       if (part >= own_parts) throw Error(Code::kCorrupt, "counts of fibres came for no part");
-      pieces[part].push_back({get_raw<Target>(reader), get_raw<SourceCount>(reader)});
+      pieces[part].push_back({get_targets(reader), get_raw<SourceCount>(reader)});
     }
   }
   return pieces;
@@ -114,8 +142,7 @@ std::vector<std::vector<Counts::Part>> Counts::deal(Team& team, std::vector<Coun
 Counts::Part joined(std::vector<Counts::Part> pieces) {
   Counts::Part whole{take_all(pieces, &Counts::Part::targets),
                      take_all(pieces, &Counts::Part::sources)};
-  thread_local const hwy::Sorter sorter;
-  sorter(whole.targets.data(), whole.targets.size(), hwy::SortAscending());
+  sort_targets(whole.targets);
   std::ranges::sort(whole.sources);
   return whole;
 }
