@@ -83,3 +83,7 @@ They held the load, outlived a real fault, and could not keep a feed fresh. The 
 - **The slow machine's nodes were most often last,** also after they were taken back.
 
 So the full run gets many small machines, whose links add up, and a feed in the target's ratio to its tensor.
+
+## The fourth question
+
+Rows of lost neighbours are now rebuilt in one exchange, and a load prices its labels once. **Does a load's rate follow the number of links, is a feed in the target's ratio fresh, and how long does the cut take?** The rig has 50 machines of 4 cores, each of which makes its own batches.
