@@ -67,6 +67,11 @@ Node::Node(Env& env, Options options)
 
 void Node::start() {
   log_.start();
+  // Nearly all decoding is done in a recovery, when nothing is saved or flushed.
+  objects_.limit_decoding([this] {
+    const MemoryBudget budget = memory_.budget();
+    return budget.save + budget.flush;
+  });
   objects_.start();
   show_marked_boots(env_);
   ledger_.consensus().start();

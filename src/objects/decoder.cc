@@ -8,6 +8,14 @@
 namespace tidecp::objects {
 namespace {
 
+// In a recovery all nodes decode at once, so a decoding takes many times as long as it would alone.
+// A second decoder would only double that work, and one that fails is replaced with its attempt.
+constexpr int kFetchesOfPatience = 16;
+
+// A decoding holds its fragments, their decoded slices and the strip.
+constexpr int kStripsInADecoding = 3;
+constexpr size_t kMostDecodings = 4;
+
 // What a reader wants of one strip.
 struct Question {
   Decode request;
@@ -71,7 +79,7 @@ class Asking {
   // A strip's further decoders are asked in turn, after ever longer silences. A late answer still
   // counts. Other workers mean other decoders and relays, so the turns then begin again.
   void run(const NodeSet& holders, Duration first_silence) {
-    constexpr std::array kSilences{1, 3, 9};
+    constexpr std::array kSilences{1, 2, 3};
     for (size_t turn = 0; turn < kSilences.size() && open_ > 0;) {
       const ledger::AttemptNumber attempt = site_.state().work.attempt;
       ask(holders.list(), turn);
@@ -135,7 +143,8 @@ void ask_decoders(const Site& site, const Receipt& receipt, std::span<Piece* con
   const uint32_t width = strip_width(receipt, site.policy);
   std::vector<Question> questions = divide(receipt, width, pieces);
   Asking(site, questions)
-      .run(receipt.holders, 2 * fragments::time_to_fetch(receipt.k, uint64_t{receipt.k} * width));
+      .run(receipt.holders,
+           kFetchesOfPatience * fragments::time_to_fetch(receipt.k, uint64_t{receipt.k} * width));
   for (Piece* piece : pieces) piece->is_read = true;
   for (const Question& question : questions) {
     for (Piece* piece : question.pieces) piece->is_read &= question.is_answered;
@@ -144,7 +153,8 @@ void ask_decoders(const Site& site, const Receipt& receipt, std::span<Piece* con
 
 Decoder::Decoder(const Site& site)
     : site_(site), reader_(site), decoded_(site.env().make_signal()) {
-  site.rpc.serve<Decode>([this](NodeId, const Decode& request) { return answer(request); });
+  site.rpc.serve<Decode>([this](NodeId, const Decode& request) { return answer(request); },
+                         kMostDecodings);
 }
 
 Bytes Decoder::answer(const Decode& request) {
@@ -165,11 +175,14 @@ std::shared_ptr<const Decoder::Strip> Decoder::find_or_decode(const Decode& requ
   if (is_new) place->second = std::make_shared<Strip>();
   const std::shared_ptr<Strip> strip = place->second;
   if (is_new) {
+    decoded_->wait_until(kNever, [&] { return decodings_ < strips_that_fit(kStripsInADecoding); });
+    ++decodings_;
     try {
       strip->outcome = decode(request);
     } catch (const Error& error) {
       strip->outcome = error;
     }
+    --decodings_;
     decoded_->notify();
   }
   decoded_->wait_until(kNever, [&] { return strip->outcome.has_value(); });
@@ -193,11 +206,17 @@ Bytes Decoder::decode(const Decode& request) {
   });
 }
 
+// Half of the budget is for decodings, and half for the strips that are kept. One always fits.
+size_t Decoder::strips_that_fit(int copies) const {
+  const double each = copies * static_cast<double>(site_.policy.strip_bytes);
+  return std::max(site_.decoding_budget() / 2 / each, 1.0);
+}
+
 void Decoder::make_room() {
   const auto last_use = [](const auto& it) {
     return it.second->outcome ? it.second->used_at : kNever;
   };
-  while (strips_.size() > site_.policy.strips_kept) {
+  while (strips_.size() > std::min(site_.policy.strips_kept, strips_that_fit(1)) + decodings_) {
     const auto oldest = std::ranges::min_element(strips_, {}, last_use);
     if (!oldest->second->outcome) return;
     strips_.erase(oldest);

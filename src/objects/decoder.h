@@ -28,6 +28,7 @@ class Decoder {
   Bytes answer(const Decode& request);
   std::shared_ptr<const Strip> find_or_decode(const Decode& request);
   Bytes decode(const Decode& request);
+  size_t strips_that_fit(int copies) const;
   void make_room();
   void forget_in_time();
 
@@ -36,6 +37,7 @@ class Decoder {
       reader_;  // Its own, so that those who are late for it are still asked by this node's reads.
   std::map<Name, std::shared_ptr<Strip>> strips_;
   const std::unique_ptr<Signal> decoded_;
+  size_t decodings_ = 0;
   bool is_forgetting_ = false;
 };
 

@@ -14,10 +14,10 @@ struct Policy {
   // A node codes about this many bytes of chunks at a time, which bounds its memory.
   uint64_t span_bytes = 8 << 20;
 
-  // What a node decodes for other readers at a time, how many of those it keeps, and for how long
-  // after their last use.
+  // What a node decodes for other readers at a time, how many of those it keeps at most, and for
+  // how long after their last use.
   uint64_t strip_bytes = 4 << 20;
-  size_t strips_kept = 4;
+  size_t strips_kept = 16;
   Duration strip_life = 20s;
 
   // A holder syncs after this many bytes, so that no long sync holds up those of batches.

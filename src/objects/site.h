@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/memory_budget.h"
 #include "cluster/ledger/ledger.h"
 #include "objects/calls.h"
 #include "objects/policy.h"
@@ -14,6 +15,7 @@ struct Site {
   BootId boot;
   Policy policy;
   Uses uses;
+  std::function<double()> decoding_budget = [] { return MemoryBudget::kUnlimited; };  // In bytes.
 
   Env& env() const { return rpc.env(); }
   const ledger::State& state() const { return ledger.state(); }

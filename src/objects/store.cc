@@ -195,6 +195,10 @@ Store::Store(net::Rpc& rpc, ledger::Ledger& ledger, BootId boot, const fragments
 
 Store::~Store() = default;
 
+void Store::limit_decoding(std::function<double()> budget_bytes) {
+  parts_->site.decoding_budget = std::move(budget_bytes);
+}
+
 void Store::start() {
   Parts& parts = *parts_;
   parts.shelf.load();

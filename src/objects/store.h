@@ -25,6 +25,9 @@ class Store {
         const Policy& policy);
   ~Store();
 
+  // Bounds the memory in which this node decodes for other readers.
+  void limit_decoding(std::function<double()> budget_bytes);
+
   // Lists the disk's fragments and begins to serve. Call it from a task, before anything else.
   void start();
 

@@ -41,6 +41,14 @@ class RecoveryTraffic : public Scenario {
     world().run_for(4s);
   }
 
+  std::vector<NodeId> any_largest_minority() {
+    std::set<NodeId> rest = cluster().members();
+    std::vector<NodeId> some;
+    while (some.size() < largest_minority(nodes_))
+      some.push_back(rest.extract(cluster().any_of(rest)).value());
+    return some;
+  }
+
   // Returns the bytes that are sent until the cells are rebuilt and checked, for each that is
   // needed. That is the whole log, and the checkpoints of the tiles that are lost.
   double cost_of_losing(const std::vector<NodeId>& lost, double bytes_per_second) {
@@ -98,11 +106,14 @@ class RecoveryTraffic : public Scenario {
 TEST_F(RecoveryTraffic, IsAFewTimesWhatALargestMinorityHeld) {
   ASSERT_NO_FATAL_FAILURE(load());
   ASSERT_NO_FATAL_FAILURE(publish());
-  std::set<NodeId> rest = cluster().members();
-  std::vector<NodeId> lost;
-  while (lost.size() < largest_minority(nodes_))
-    lost.push_back(rest.extract(cluster().any_of(rest)).value());
-  EXPECT_LE(cost_of_losing(lost, 4e6), 8);
+  EXPECT_LE(cost_of_losing(any_largest_minority(), 4e6), 8);
+}
+
+// All decoders are then late, and asking further ones would make them later still.
+TEST_F(RecoveryTraffic, DoesNotGrowWhenItFillsTheNetwork) {
+  ASSERT_NO_FATAL_FAILURE(load());
+  ASSERT_NO_FATAL_FAILURE(publish());
+  EXPECT_LE(cost_of_losing(any_largest_minority(), 2e5), 4);
 }
 
 // Every node then reads its tiles, and many holders are late.
