@@ -117,6 +117,20 @@ TEST(Decisions, ASparseClusterGoesByWhatItsUsualWorkerHasMeasured) {
   EXPECT_EQ(measured_restart_cost(scene.roll).unpublished_work, 1s);
 }
 
+TEST(Decisions, TheSurvivorsOfASparseClusterAreNotComparedWithTheirBest) {
+  Scene scene;
+  scene.roll.topology.most_connected = 4;
+  scene.reports.erase(3);
+  scene.reports[4].boot = 0;
+  const auto lossy = [&] {
+    return find_lossy(scene.reports, scene.roll.compared_voters(), scene.choice.workers).list();
+  };
+  scene.reports[0].loss = health::kHeavyLoss;
+  EXPECT_EQ(lossy(), std::vector<NodeId>{0});
+  scene.reports[1].loss = health::kHeavyLoss - 1;
+  EXPECT_EQ(lossy(), std::vector<NodeId>{});
+}
+
 TEST(Decisions, WhoMayGo) {
   const auto stop_old_boot = [](Scene& s) {
     s.apply(ledger::Relieve{1, 7, ledger::Relief::kStopping});

@@ -60,6 +60,16 @@ bool Roll::has_stuck_worker() const {
       reports, [this](const auto& report) { return report.second.stuck_in == state.work.attempt; });
 }
 
+fragments::NodeSet Roll::compared_voters() const {
+  fragments::NodeSet voters = state.roster.voters();
+  if (!topology.is_sparse(size())) return voters;
+  for (const NodeId voter : voters.list()) {
+    const auto report = reports.find(voter);
+    if (report == reports.end() || report->second.boot == 0) voters.erase(voter);
+  }
+  return voters;
+}
+
 bool Roll::any_member(absl::FunctionRef<bool(NodeId)> holds) const {
   return std::ranges::any_of(state.roster.members,
                              [&](const auto& member) { return holds(member.first); });

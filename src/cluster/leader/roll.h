@@ -37,6 +37,11 @@ struct Roll {
 
   bool has_stuck_worker() const;
 
+  // The voters whose median says what loss or delay is usual. One that has not reported counts as
+  // flawless. So a sparse cluster leaves those out: after a large cut its congested nodes would all
+  // be compared with the best.
+  fragments::NodeSet compared_voters() const;
+
   bool any_member(absl::FunctionRef<bool(NodeId)> holds) const;
 };
 

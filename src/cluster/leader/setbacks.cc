@@ -26,7 +26,7 @@ Duration figure_of(const Reports& reports, NodeId node, Figure figure) {
 
 Duration allowance(const Roll& roll, Figure figure) {
   std::vector<Duration> all;
-  for (const NodeId voter : roll.state.roster.voters().list()) {
+  for (const NodeId voter : roll.compared_voters().list()) {
     all.push_back(figure_of(roll.reports, voter, figure));
   }
   return all.empty() ? Duration() : kTimesUsual * median(std::move(all));

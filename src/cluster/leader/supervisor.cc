@@ -208,7 +208,7 @@ void Supervisor::watch_workers() {
 
   // A machine that keeps pausing does little work, and still delays every step. It is borne with
   // for as long as versions flow, and then for as long as its tiles would take to rebuild.
-  starved_ = find_starved(reports_, state_.roster.voters(), *state_.work.workers);
+  starved_ = find_starved(reports_, roll_.compared_voters(), *state_.work.workers);
   if (now - flowed_at_ < silence_limit(roll_.size())) return;
   for (const NodeId node : *state_.work.workers) {
     if (starved_.contains(node) && !is_barred(node) && now - flowed_at_ > cost_of_losing(node)) {
@@ -240,7 +240,7 @@ void Supervisor::choose_among(absl::FunctionRef<bool(NodeId)> is_eligible) {
                           suspicion_.barred_until(node)});
     if (candidates.back().works) workers.push_back(node);
   }
-  lossy_ = find_lossy(reports_, voters, workers);
+  lossy_ = find_lossy(reports_, roll_.compared_voters(), workers);
   for (Candidate& one : candidates) {
     if (lossy_.contains(one.node)) one.standing = Standing::kLossy;
   }

@@ -130,6 +130,7 @@ awaitable<void> Listener::serve(std::shared_ptr<Connection> connection, Lane lan
     co_return;
   }
   ticket.reset();
+  strangers_.note_member(kGreetingGrace);
   const NodeId peer = hello.from;
   if (const auto older = std::exchange(newest_[size_t(lane)][peer], connection).lock()) {
     older->close();

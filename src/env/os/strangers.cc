@@ -25,11 +25,17 @@ Strangers::Ticket Strangers::add(const std::shared_ptr<Connection>& connection, 
           }};
 }
 
+void Strangers::note_member(Duration grace) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->all_safe_until = std::chrono::steady_clock::now() + grace;
+}
+
 bool Strangers::make_room() {
   const size_t most = most_strangers();
   const std::lock_guard lock(shared_->mutex);
   if (shared_->entries.size() < most) return true;
   const Time now = std::chrono::steady_clock::now();
+  if (now < shared_->all_safe_until) return false;
   size_t to_close = most / 2;
   for (const Entry& entry : shared_->entries) {
     if (entry.safe_until > now) continue;

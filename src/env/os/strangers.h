@@ -19,6 +19,7 @@ class Strangers {
   struct Shared {
     std::mutex mutex;
     std::list<Entry> entries;  // Oldest first.
+    Time all_safe_until;
   };
 
  public:
@@ -27,6 +28,10 @@ class Strangers {
 
   // Call it on the connection's thread. The connection is not closed within `grace`.
   Ticket add(const std::shared_ptr<Connection>& connection, Duration grace);
+
+  // A caller has shown itself to be a member. For `grace` no other is closed: hundreds of members
+  // may be calling at once, and each would only begin its handshake again.
+  void note_member(Duration grace);
 
   // Whether another may be added. If not, it closes some of the oldest, so ask again soon.
   bool make_room();

@@ -115,6 +115,7 @@ class WideObjects : public Objects {
     plan.options.topology.most_direct = plan.options.topology.most_watched = 2;
     plan.options.objects.strip_bytes = 300;
     plan.options.objects.strips_kept = 1000;
+    plan.options.engine.budget = budget_;
     found(plan);
     store(1);
     for (const NodeId node : {1, 3, 4, 8}) cluster().stop(node);
@@ -143,6 +144,7 @@ class WideObjects : public Objects {
     EXPECT_FALSE(error) << error->what();
   }
 
+  MemoryBudget budget_;
   std::map<net::MessageKind, size_t> sent_;
   std::optional<net::MessageKind> lost_kind_;
 };
@@ -155,6 +157,18 @@ TEST_F(WideObjects, ASecondReaderOfLostChunksCausesNoDecoding) {
   EXPECT_GT(sent_[objects::Decode::kKind], 0);
   EXPECT_GT(first_gets, 3 * sent_[objects::Get::kKind]);
   expect_all_read_back(5);
+}
+
+class TightWideObjects : public WideObjects {
+ protected:
+  TightWideObjects() { budget_.save = budget_.flush = 300; }
+};
+
+TEST_F(TightWideObjects, ADecoderKeepsOnlyTheStripsThatFitItsBudget) {
+  expect_small_ranges_read_back(0, 131);
+  const size_t first_gets = std::exchange(sent_[objects::Get::kKind], 0);
+  expect_small_ranges_read_back(2, 131);
+  EXPECT_GT(2 * sent_[objects::Get::kKind], first_gets);
 }
 
 TEST_F(WideObjects, AReaderThatNoDecoderAnswersDecodesByItself) {
