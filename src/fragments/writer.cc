@@ -183,13 +183,12 @@ void Writer::send(const Targets& targets, const Part& part, Receipt& receipt) {
     calls.add_all(std::move(puts), route);
   }
   const Duration transfer = from_seconds(static_cast<double>(coded_bytes) / kSlowestBytesPerSecond);
-  receipt.holders =
-      collect(calls, route, targets, receipt, majority_timeout(kPatience, nodes.size()) + transfer);
+  receipt.holders = collect(calls, route, targets, receipt, transfer);
 }
 
 template <Patience kPatience>
 NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, net::Route route, const Targets& targets,
-                        const Receipt& sent, Duration timeout) {
+                        const Receipt& sent, Duration transfer) {
   Env& env = rpc_.env();
   const Time start = env.now();
   Receipt synced{.k = sent.k};
@@ -199,7 +198,7 @@ NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, net::Route route, con
     if (!laggards_.contains(node)) awaited.insert(node);
   }
 
-  Time deadline = start + timeout;
+  Time deadline = start + majority_timeout(kPatience, sent.holders.size()) + transfer;
   bool majority = false;
   bool done = false;
   while (const auto answer = calls.next(deadline)) {
@@ -217,6 +216,9 @@ NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, net::Route route, con
     if (!majority && is_majority(synced.holders, targets)) {
       majority = true;
       deadline = now + straggler_timeout(kPatience, now - start);
+      // A few busy machines of a sparse cluster are soon more than the slack, and writing a load's
+      // stripe again would give them still more to do.
+      if (rpc_.topology().is_sparse(targets.nodes.size())) deadline += transfer / 2;
     }
     done = majority && is_safe(synced, targets) &&
            (kPatience == Patience::kQuick || awaited.size() == 0);

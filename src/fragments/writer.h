@@ -45,7 +45,7 @@ class Writer {
 
   template <Patience kPatience>
   NodeSet collect(net::Calls<Put<kPatience>>& calls, net::Route route, const Targets& targets,
-                  const Receipt& sent, Duration timeout);
+                  const Receipt& sent, Duration transfer);
 
   net::Rpc& rpc_;
   Laggards laggards_;

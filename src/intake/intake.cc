@@ -237,9 +237,14 @@ NodeId Intake::choose_writer(const Batch& batch) const {
   if (workers.size() <= writers || (large && !rpc_.topology().is_sparse(workers.size()))) {
     return rpc_.self();
   }
-  const size_t first = checksum(batch.stub.id.producer, batch.stub.id.seq) % writers;
-  for (size_t turn = first; turn < first + writers; ++turn) {
-    const NodeId writer = workers[rpc_.topology().seat_of_writer(turn % writers, workers.size())];
+  std::vector<NodeId> willing;
+  for (size_t number = 0; number < writers; ++number) {
+    const NodeId writer = workers[rpc_.topology().seat_of_writer(number, workers.size())];
+    if (!std::ranges::binary_search(writer_.resting_writers, writer)) willing.push_back(writer);
+  }
+  const uint64_t first = checksum(batch.stub.id.producer, batch.stub.id.seq);
+  for (size_t turn = 0; turn < willing.size(); ++turn) {
+    const NodeId writer = willing[(first % willing.size() + turn) % willing.size()];
     if (!rpc_.is_unreachable(writer)) return writer;
   }
   return rpc_.self();

@@ -13,6 +13,7 @@ namespace tidecp::intake {
 namespace {
 
 constexpr size_t kCodedStripeBytes = size_t{12} << 20;
+constexpr size_t kCodedStripeBytesPerNode = 24 << 10;  // If that is more.
 constexpr int kConcurrentWrites = 3;
 constexpr Duration kLingerPerNode = 20ms;
 constexpr Duration kMostLinger = 160ms;
@@ -83,8 +84,10 @@ void StripeWriter::pack_forever() {
 void StripeWriter::pack() {
   wake_->wait_until(kNever, [this] { return writes_under_way_ < kConcurrentWrites; });
   expansion_ = store_.expansion(ledger_.targets(), fragments::Patience::kQuick);
+  const size_t most_bytes =
+      std::max(kCodedStripeBytes, kCodedStripeBytesPerNode * ledger_.state().roster.members.size());
   Tickets tickets;
-  for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion_ < kCodedStripeBytes;
+  for (size_t bytes = 0; !unpacked_.empty() && bytes * expansion_ < most_bytes;
        unpacked_.pop_front()) {
     bytes += unpacked_.front()->batch.entries.size();
     tickets.push_back(unpacked_.front());

@@ -49,6 +49,9 @@ class StripeWriter {
   std::shared_ptr<const Bytes> cached(fragments::ObjectId stripe) const;
   void uncache(fragments::ObjectId stripe) { cache_.erase(stripe); }
 
+  // The rounds have lately had to wait for these, so other nodes should write. They ascend.
+  std::vector<NodeId> resting_writers;
+
  private:
   using Tickets = std::vector<std::shared_ptr<Ticket>>;
 

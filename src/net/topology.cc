@@ -51,6 +51,12 @@ std::vector<Hop> Lattice::hops(size_t seat) const {
   return hops;
 }
 
+size_t Lattice::hub(size_t seat) const {
+  const size_t first = seat - seat % row_length();
+  const size_t length = std::min(row_length(), seats_ - first);
+  return first + (length + 3) / 4 % length + row_of(seat) % std::max<size_t>(length / 2, 1);
+}
+
 // They lie in different columns, and the root is spared.
 std::vector<size_t> Lattice::dealers() const {
   std::vector<size_t> seats;
@@ -63,9 +69,12 @@ size_t Topology::writers(size_t workers) const {
   return std::max(least_writers, Lattice(workers).row_length());
 }
 
-// The last seats are leaves of the teams' trees, so they have time to spare.
+// The last seats are leaves of the teams' trees, so they have time to spare. A sparse cluster's
+// writers have all of a load to send, and lie as far apart as they can.
 size_t Topology::seat_of_writer(size_t number, size_t workers) const {
-  return workers - 1 - number * (workers / 2 / writers(workers) + 1) % workers;
+  const size_t gap = is_sparse(workers) ? std::max<size_t>((workers - 1) / writers(workers), 1)
+                                        : workers / 2 / writers(workers) + 1;
+  return workers - 1 - number * gap % workers;
 }
 
 std::vector<size_t> Topology::scatter_peers(size_t seat, size_t members) const {

@@ -29,9 +29,9 @@ class Lattice {
   // Where the first leg from one seat toward another ends. On a grid, that seat is the relay.
   size_t relay(size_t from, size_t to) const { return step(from, 0, to % row_length()); }
 
-  // One seat for all of this seat's row. Hubs lie apart in the first half, and stripes' writers in
-  // the second.
-  size_t hub(size_t seat) const { return (2 * row_of(seat) + 1) * seats_ / (4 * row_length()); }
+  // One seat for all of this seat's row. It lies near the row's middle, so where a machine runs
+  // adjacent nodes, much of what it passes on stays in that machine.
+  size_t hub(size_t seat) const;
 
   // For each row, the seat in it that passes on what a few senders scatter.
   std::vector<size_t> dealers() const;

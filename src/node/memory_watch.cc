@@ -182,8 +182,10 @@ std::optional<intake::Holdings> MemoryWatch::holdings() const {
   }
   const uint64_t packed = std::min(share ? share->model.rows.bytes() : 0, progress.stored_bytes);
   const uint64_t labels = progress.stored_labels - progress.dead_labels;
-  // Each label that it has met since the count may be new to the whole cluster.
-  const uint64_t rows = counted_.rows + labels - std::min(labels, counted_.labels);
+  // Each label that it has met since the count may be new to the whole cluster, unless a census
+  // has shown otherwise.
+  const uint64_t rows = std::min(counted_.rows + labels - std::min(labels, counted_.labels),
+                                 std::max(counted_.rows, progress.most_rows.value_or(UINT64_MAX)));
   return intake::Holdings{progress.stored_bytes - packed, packed, labels, rows,
                           progress.stored_cells};
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "engine/attempt/seat_finder.h"
 #include "intake/stripe_format.h"
 
 namespace tidecp::engine {
@@ -37,34 +38,6 @@ PackedEntries decode_bundle(std::span<const BytesView> batches) {
   std::ranges::transform(batches, parts.begin(), wire::decode<PackedEntries>);
   return parts.size() == 1 ? std::move(parts.front()) : PackedEntries::join(parts);
 }
-
-// The seat of each position's owner, mostly by its leading bits alone. It borrows both arguments.
-class SeatFinder {
- public:
-  SeatFinder(const partition::Placement& placement, const Team& team)
-      : placement_(placement), team_(team) {
-    by_prefix_.fill(kSeveral);
-    if (placement.size() >= by_prefix_.size()) return;
-    for (size_t tile = 0; tile < placement.size(); ++tile) {
-      const Range range = placement.range(tile);
-      for (size_t i = (range.first >> kShift) + 1; i < range.last >> kShift; ++i)
-        by_prefix_[i] = team.seat_of(placement.owner(tile));
-    }
-  }
-
-  size_t operator()(Position at) const {
-    const uint16_t seat = by_prefix_[at >> kShift];
-    return seat != kSeveral ? seat : team_.seat_of(placement_.owner_at(at));
-  }
-
- private:
-  static constexpr int kShift = 51;
-  static constexpr uint16_t kSeveral = UINT16_MAX;
-
-  const partition::Placement& placement_;
-  const Team& team_;
-  std::array<uint16_t, size_t{1} << (64 - kShift)> by_prefix_;
-};
 
 void unpack_parts(BytesView bytes, std::vector<BytesView>& parts) {
   for (wire::Reader reader(bytes); !reader.rest().empty();) {
@@ -204,8 +177,11 @@ std::vector<PackedEntries> deliver_round(const Attempt& attempt, Team& team,
     is_logged &= fetched.stripe->writer == attempt.self();
     round.stripes[fetched.number] = fetched.stripe->receipt.id;
   }
-  const SeatFinder owner(*placement, team);
-  Delivery delivery = deliver(team, own, window_start, attempt.atom, owner, is_logged, readers);
+  std::optional<SeatFinder> owner;
+  if (!own.empty()) owner.emplace(*placement, team);
+  Delivery delivery =
+      deliver(team, own, window_start, attempt.atom,
+              owner ? std::optional<SeatAt>(*owner) : std::nullopt, is_logged, readers);
   round.parts = std::move(delivery.sent);
   if (is_logged)
     attempt.env().locked([&]() LOCKED { attempt.site.delivery_log.add(std::move(round)); });

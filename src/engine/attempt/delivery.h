@@ -50,7 +50,7 @@ RoundStripes fetch_own_stripes(const Attempt& attempt, const Team& team, ledger:
                                ledger::StripeNumber through) LOCKED;
 
 // Collective. Returns the entries of all members' stripes that `seat_at` sends here, less those
-// before `window_start`. A team of one that wants them all needs no `seat_at`. If given, `readers`
+// before `window_start`. A member that keeps all of its own needs no `seat_at`. If given, `readers`
 // are the only seats that have stripes.
 Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> window_start,
                  Atom atom, std::optional<SeatAt> seat_at, bool returns_sent = false,

@@ -32,6 +32,7 @@ struct Progress {
   uint64_t stored_bytes = 0;  // Of its cells, labels and rows.
   size_t stored_labels = 0;
   size_t dead_labels = 0;  // Stored ones that the first refresh after an upgrade will shed.
+  std::optional<uint64_t> most_rows;  // That it will own after a load's refresh.
 
   std::pair<ledger::AttemptNumber, PaceMemory> pace;  // Of the last step that it has heard.
   std::optional<Time> surveyed_at;  // The end of the last full survey, or else its first attempt.

@@ -15,6 +15,8 @@ struct Tally {
   uint64_t arrived = 0;           // The entries of this step,
   Key newest_time;                // and the latest time among them.
   std::optional<double> imprint;  // Of its cells, if they may be fractions and none is deferred.
+  uint64_t routed = 0;            // The entries that it dealt out in this step,
+  Duration routing{};             // and how long that took it.
 };
 
 }  // namespace tidecp::engine

@@ -106,16 +106,26 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
 }
 
 partition::Edits RebalanceSchedule::spread_for(const Share& share, ledger::StripeNumber through,
-                                               std::span<const Tally> tallies) const {
+                                               std::span<const Tally> tallies) {
   const partition::Strategy strategy = attempt_.site.options.strategy;
   if (through == share.through || attempt_.workers->size() == 1 ||
       strategy == partition::Strategy::kNaive || attempt_.env().now() < next_spread_) {
     return {};
   }
   if (tallies.empty() && share.model.summary.nonzeros > 0) return {};
+  const Time began = attempt_.env().now();
   const partition::Forecast coming = forecast(attempt_, share, through, tallies);
+  if (is_wide_load_) note_spread(attempt_.env().now() - began);
   return partition::spread(*share.placement, coming, filled_hosts(tallies), strategy);
 }
+
+void RebalanceSchedule::note_load(bool is_load) {
+  is_wide_load_ = is_load && attempt_.site.rpc.topology().is_wide(attempt_.workers->size());
+}
+
+// Spreading and hand-overs each get at most a third of the time. A wide cluster's load gains far
+// less by them, since its rounds mostly wait for the network.
+int RebalanceSchedule::time_per_delay() const { return is_wide_load_ ? 16 : 3; }
 
 // Beside an empty host all others look overloaded. They would hand it sources that have long been
 // heavy, with all their cells, while the round waits.
@@ -128,17 +138,16 @@ std::vector<NodeId> RebalanceSchedule::filled_hosts(std::span<const Tally> talli
   return filled;
 }
 
-// Spreading too gets at most a third of the time, but may save some up for a burst of new sources.
+// Spreading may save some time up for a burst of new sources.
 void RebalanceSchedule::note_spread(Duration took) {
-  next_spread_ = std::max(next_spread_, attempt_.env().now() - 2s) + 3 * took;
+  next_spread_ = std::max(next_spread_, attempt_.env().now() - 2s) + time_per_delay() * took;
 }
 
-// A hand-over delays a round, so those get at most a third of the time.
 void RebalanceSchedule::note_finish(const Rebalanced& step, Duration hand_over_took) {
   const bool changed = step.changed;
   if (!step.brought_home) returning_.clear();
   const Time now = attempt_.env().now();
-  next_ = now + (changed ? 2 * hand_over_took : 1s + 2 * (now - started_at_));
+  next_ = now + (changed ? (time_per_delay() - 1) * hand_over_took : 1s + 2 * (now - started_at_));
   if (is_only_shedding()) next_ = std::max(next_, now + kShedRest);
   running_ = false;
   continuing_ = changed;

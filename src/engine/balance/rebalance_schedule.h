@@ -23,7 +23,10 @@ class RebalanceSchedule {
   // The edits that should come before a round on the stripes after the share's, up to `through`.
   // It waits for their writers.
   partition::Edits spread_for(const Share& share, ledger::StripeNumber through,
-                              std::span<const Tally> tallies) const;
+                              std::span<const Tally> tallies);
+
+  // Whether the rounds only store cells for now.
+  void note_load(bool is_load);
   void note_spread(Duration took);
 
   void note_change() { settled_ = false; }  // Some worker's cells have changed.
@@ -38,11 +41,13 @@ class RebalanceSchedule {
   std::vector<NodeId> hosts() const;
   bool any_is(ledger::Relief relief) const;
   bool is_only_shedding() const;
+  int time_per_delay() const;
   uint64_t move_cells(std::span<const Tally> tallies) const;
   std::optional<partition::Limits> wanted(std::span<const Tally> tallies) const;
   std::vector<NodeId> filled_hosts(std::span<const Tally> tallies) const;
 
   const Attempt& attempt_;
+  bool is_wide_load_ = false;
   bool running_ = false;
   uint64_t missed_ = 0;  // The entries since it started.
   double stored_ = 0;    // The cells when it did.

@@ -13,6 +13,7 @@ void Rebalances::describe(const Plan& plan, Activity& jobs) {
 
 void Rebalances::plan_with_round(Plan& plan) {
   schedule_.note_entries(plan.round_entries());
+  schedule_.note_load(plan.pace.puts_off_model());
   if (plan.rules.lacks_files()) return;
   command_.spread = schedule_.spread_for(plan.share, plan.through, plan.tallies);
   command_.finish = has_finished_ = schedule_.must_finish(job_ && job_->done());

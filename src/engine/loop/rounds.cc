@@ -30,6 +30,13 @@ void tally_store(const Share& share, Tally& tally) {
   }
 }
 
+double share_of_positions(const tensor::CellStore& store) {
+  double positions = 0;
+  for (const tensor::Tile& tile : store.tiles())
+    positions += 1.0 + (tile.range.last - tile.range.first);
+  return std::ldexp(positions, -64);
+}
+
 void note_evenness(std::span<const Tally> tallies, partition::Evenness& evenness) {
   std::vector<uint64_t> arrived(tallies.size());
   std::ranges::transform(tallies, arrived.begin(), &Tally::arrived);
@@ -68,8 +75,9 @@ Step Rounds::await_step() {
   for (;;) {
     for (JobKind* kind : kinds_) kind->collect();
     attempt_.insist_on_current();  // A newer attempt may have dropped the stripes after the share.
-    const std::optional<Step> step = scheduler_.decide(share_, unpublished_);
+    std::optional<Step> step = scheduler_.decide(share_, unpublished_);
     team_.note_idle();
+    if (step) step->labels = std::exchange(counted_labels_, {});
     if (step) return *step;
     attempt_.site.ledger.consensus().changed().wait(env_.now() + scheduler_.longest_sleep());
   }
@@ -79,6 +87,7 @@ void Rounds::take(const Step& step, bool is_first) {
   const Time started_at = env_.now();
   const Duration waited_before = locked(env_, [&]() LOCKED {
     for (JobKind* kind : kinds_) kind->collect();
+    attempt_.site.writer.resting_writers = step.resting_writers;
     // The root has moved on to this version, so the one before it is published.
     std::erase_if(progress_.staged,
                   [&](const auto& staged) { return staged.first.first + 1 < step.version; });
@@ -88,6 +97,7 @@ void Rounds::take(const Step& step, bool is_first) {
   if (step.commands.size() != kinds_.size())
     throw Error(Code::kCorrupt, "the root has other kinds of jobs");
   for (size_t i = 0; i < kinds_.size(); ++i) kinds_[i]->set_command(step.commands[i]);
+  if (step.labels) census_.announce(*step.labels);
   const bool has_round = step.through > share_.through;
   bool changed = is_first || has_round;
   Tally tally;
@@ -136,10 +146,13 @@ void Rounds::take(const Step& step, bool is_first) {
   if (share_.store.compact(kCompactionRatio * pieces) > 0) staging_.keep(step.version);
 }
 
+Duration Rounds::waited() const {
+  return locked(env_, [this]() LOCKED { return team_.waited(); });
+}
+
 // Has each kind do that part of the step, and returns whether the share may have changed. A worker
 // that only waited for others logs nothing, unless it is the root.
 bool Rounds::ask_kinds(bool (JobKind::*part)(const Step&), const Step& step) {
-  const auto waited = [this] { return locked(env_, [this]() LOCKED { return team_.waited(); }); };
   const Duration waited_before = waited();
   bool changed = false;
   for (JobKind* kind : kinds_) {
@@ -169,6 +182,8 @@ void Rounds::note_share() {
   const uint64_t stored_bytes =
       share_.store.bytes() - share_.store.cached_bytes() + share_.model.rows.bytes();
   const size_t dead_labels = dead_labels_.count(share_);
+  const std::optional<uint64_t> most_rows =
+      census_.most_rows(share_.store.labels(), share_of_positions(share_.store));
   env_.locked([&]() LOCKED {
     progress_.gate_closed = worker_.gate_closed();
     progress_.refresh_presses = refreshes_.is_expiring() || cp::sweep_presses(share_.model.summary);
@@ -178,6 +193,7 @@ void Rounds::note_share() {
     progress_.stored_bytes = stored_bytes;
     progress_.stored_labels = share_.store.label_count();
     progress_.dead_labels = dead_labels;
+    progress_.most_rows = most_rows;
   });
 }
 
@@ -187,12 +203,14 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   RoundStripes stripes = locked(env_, [&]() LOCKED {
     return fetch_own_stripes(attempt_, team_, share_.through, step.through);
   });
-  uint64_t routed = 0;
-  for (const Fetched& fetched : stripes.own) routed += fetched.stripe->entries;
+  for (const Fetched& fetched : stripes.own) tally.routed += fetched.stripe->entries;
+  const Time began = env_.now();
+  const Duration waited_before = waited();
   // No recovery in a load is quick, and a load needs the disk.
   std::vector<tensor::PackedEntries> entries =
       deliver_round(attempt_, team_, std::exchange(stripes, {}), share_.placement,
                     share_.window_start, /*is_logged=*/step.round != RoundKind::kCellsOnly);
+  tally.routing = env_.now() - began - (waited() - waited_before);
 
   phase_->go_on_to("apply");
   for (const tensor::PackedEntries& part : entries) {
@@ -211,7 +229,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
   env_.locked([&]() LOCKED {
     ++progress_.rounds;
     progress_.entries_applied += tally.arrived;
-    progress_.entries_routed += routed;
+    progress_.entries_routed += tally.routed;
   });
   return changes.pieces();
 }
@@ -229,9 +247,12 @@ void Rounds::update_model(const Step& step, const tensor::Cells& changes, const 
   std::optional<tensor::Cells> all;
   if (!share_.lacks_files && !cp::may_lag(context, share_.model)) all = share_.store.cells();
   const cp::Accounts before = share_.model.summary.accounts;
-  share_.model = step.round == RoundKind::kCellsOnly || !before.trusted()
-                     ? cp::distrust(share_.model)
-                     : cp::absorb(context, share_.model, changes, all ? &*all : nullptr);
+  if (step.round == RoundKind::kCellsOnly || !before.trusted()) {
+    share_.model = cp::distrust(share_.model);
+    if (team_.size() > 1) counted_labels_ = census_.take(team_, share_.store.labels());
+  } else {
+    share_.model = cp::absorb(context, share_.model, changes, all ? &*all : nullptr);
+  }
   // The model of a running refresh will take these changes in, and a new doubt would void it.
   if (!before.trusted() && refreshes_.is_running())
     share_.model.summary.accounts.now.doubts = before.now.doubts;

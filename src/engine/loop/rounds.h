@@ -9,6 +9,7 @@
 #include "engine/jobs/window_moves.h"
 #include "engine/loop/staging.h"
 #include "engine/model/dead_labels.h"
+#include "engine/model/label_census.h"
 #include "engine/patterns/pattern_searches.h"
 #include "engine/scheduler/scheduler.h"
 #include "tensor/cells/imprint.h"
@@ -35,6 +36,7 @@ class Rounds {
   PaceMemory newest_pace();
   Step await_step() LOCKED;
   void take(const Step& step, bool is_first);
+  Duration waited() const;  // For other workers, in all.
   bool ask_kinds(bool (JobKind::*part)(const Step&), const Step& step);
   void note_share();
   size_t absorb(const Step& step, Tally& tally);
@@ -51,6 +53,8 @@ class Rounds {
   bool is_staged_ = false;   // The share is as it was last staged.
   uint64_t last_round_entries_ = 0;  // This worker's.
   DeadLabels dead_labels_;
+  LabelCensus census_;
+  std::optional<uint64_t> counted_labels_;  // On the root, until the next step.
   tensor::ImprintKeeper imprint_;
   Staging staging_{worker_};
   std::optional<Early> early_;

@@ -1,1 +1,1 @@
-tidecp_folder(engine_model USES engine_attempt)
+tidecp_folder(engine_model USES engine_attempt TEST_USES sim study)

@@ -46,6 +46,10 @@ struct Policy {
   double least_pressure = 0.6;
   double least_growth = 0.25;
 
+  // Nor has it eased while it brings more entries a second than the peak of any feed. On many nodes
+  // it may still leave the rounds waiting, since its batches take seconds to store.
+  double fastest_feed = 6e6;
+
   // A round that takes over so many times its entries' best has waited for a job, and that says
   // nothing of the senders.
   int slowest_round = 4;
@@ -72,7 +76,8 @@ void Pace::Pressure::note(uint64_t entries, Duration took, uint64_t full_admissi
 bool Pace::Pressure::has_eased(Duration span, int spans, uint64_t tensor) {
   if (passed_ < spans * span) return false;
   const bool has_eased = needed_ < kPolicy.least_pressure * passed_ &&
-                         entries_ < spans * kPolicy.least_growth * tensor;
+                         entries_ < spans * kPolicy.least_growth * tensor &&
+                         entries_ < kPolicy.fastest_feed * to_seconds(passed_);
   passed_ = needed_ = {};
   entries_ = 0;
   return has_eased;

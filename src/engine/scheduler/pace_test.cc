@@ -153,6 +153,23 @@ TEST_F(PaceTest, ALoadEndsOnceItsAdmissionsHaveShrunk) {
   EXPECT_FALSE(pace_.puts_off_model()) << "this version has had its turn";
 }
 
+TEST_F(PaceTest, ALoadThatOutrunsAnyFeedLastsThoughItsRoundsAreUnevenAndWait) {
+  facts_.nonzeros = 0;
+  facts_.workers = 1000;
+  facts_.full_admission = 250'000'000;
+  round(80'000'000, 1s);
+  for (int i = 0; i < 200; ++i) {
+    round(20'000'000, 1s);
+    starve(900ms);
+    ASSERT_TRUE(pace_.is_load());
+  }
+  const Time eased_at = facts_.now;
+  while (pace_.is_load()) {
+    round(5'000'000, 1s);
+    ASSERT_LT(facts_.now, eased_at + 3 * facts_.refresh);
+  }
+}
+
 TEST_F(PaceTest, ALoadEndsSoonAfterItsLastBatch) {
   facts_.nonzeros = 0;
   round(kFull);

@@ -44,6 +44,7 @@ std::optional<Step> Scheduler::decide(const Share& share, bool unpublished) {
   step.publishes = step.through == state.catalog.last() &&
                    (state.backlog.pending_entries > 0 || !expects_a_round());
   step.pace = pace_.memory();
+  step.resting_writers = writers_.resting(plan.now());
   for (const JobKind* kind : kinds_) step.commands.push_back(kind->encoded_command());
   const bool has_work = (step.publishes && plan.rules.may_publish()) ||
                         step.through > share.through ||
@@ -146,6 +147,10 @@ void Scheduler::tell_of_hold(const Step& step, std::optional<uint64_t> most_pend
 void Scheduler::note_tallies(std::vector<Tally> tallies) {
   for (JobKind* kind : kinds_) kind->note_tallies(tallies_, tallies);
   tallies_ = std::move(tallies);
+  const net::Topology& topology = attempt_.site.rpc.topology();
+  if (!topology.is_sparse(tallies_.size())) return;
+  writers_.note_round(tallies_, *attempt_.workers, topology.writers(tallies_.size()),
+                      attempt_.env().now());
 }
 
 }  // namespace tidecp::engine

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/scheduler/job_kind.h"
+#include "engine/scheduler/writer_watch.h"
 
 namespace tidecp::engine {
 
@@ -32,6 +33,7 @@ class Scheduler {
   const Attempt& attempt_;
   const std::span<JobKind* const> kinds_;
   Pace pace_;
+  WriterWatch writers_;
   std::vector<Tally> tallies_;
   Time last_round_at_ = attempt_.env().now();
   Time last_step_at_ = last_round_at_;

@@ -20,6 +20,8 @@ struct Step {
   std::vector<Bytes> commands;  // One for each kind of job, and empty if it has nothing to do.
   bool publishes = false;  // Stage the shares afterwards, if they are new and the gate is open.
   PaceMemory pace;
+  std::optional<uint64_t> labels;       // Of all workers, if the last step took a LabelCensus.
+  std::vector<NodeId> resting_writers;  // See WriterWatch.
 };
 
 }  // namespace tidecp::engine

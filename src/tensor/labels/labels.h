@@ -41,6 +41,14 @@ class Labels {
   // Whether one list is known to be a prefix of the other, so that indexes mean the same in both.
   bool agrees_with(const Labels& other) const { return lineage_ == other.lineage_; }
 
+  // How long a list once was. It keeps no keys in memory.
+  struct Mark {
+    size_t size = 0;
+    std::shared_ptr<const void> lineage;
+  };
+  Mark mark() const { return {size(), lineage_}; }
+  bool extends(const Mark& mark) const { return lineage_ == mark.lineage && size() >= mark.size; }
+
  private:
   friend class Dictionary;
 

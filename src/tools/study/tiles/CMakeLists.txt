@@ -1,2 +1,5 @@
 tidecp_folder(tile_study USES partition)
 target_link_libraries(partition_bench PRIVATE generator)
+find_package(CLI11 REQUIRED)
+pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+target_link_libraries(routing_bench PRIVATE generator engine_attempt CLI11::CLI11 PkgConfig::jemalloc)
