@@ -25,10 +25,15 @@ class alignas(64) Census::Pass {
       if (!it.leads.empty()) candidates[it.source].leads = std::move(it.leads);
     };
     reader_.read_narrow(tile, sources, wide, census_.callers_.table(), [&](const Bundle& bundle) {
-      screen_.add(bundle, callers.add(bundle), take);
+      bool has_leads = false;
+      screen_.add(bundle, callers.add(bundle), [&](Screened& it) {
+        has_leads = it.source == bundle.source && !it.leads.empty();
+        take(it);
+      });
       if (bundle.source != source_) finish_addresses();
       source_ = bundle.source;
       add_addresses(bundle, census_.busy_, reader_.terms, addresses_);
+      if (has_leads) follow_leads(bundle);
     });
     screen_.finish(take);
     finish_addresses();
@@ -39,7 +44,22 @@ class alignas(64) Census::Pass {
   std::map<Key, Candidate> candidates;
 
  private:
-  // A source with leads gets its clues when it is read again.
+  // The bundle is all that its source has.
+  void follow_leads(const Bundle& bundle) {
+    Candidate& candidate = candidates.at(source_);
+    Probings probings;
+    follow(candidate.leads, bundle, reader_.terms, probings);
+    Clues clues{moving_candidates(source_, addresses_.all, reader_.terms.bin_seconds),
+                shares_among(source_, candidate.leads, probings)};
+    addresses_.all.clear();
+    if (clues.bytes() == 0) {
+      candidates.erase(source_);
+    } else if (census_.take_room(clues, reader_.terms)) {
+      candidate = {.clues = std::move(clues)};
+    }
+  }
+
+  // Any other source with leads gets its clues when it is read again.
   void finish_addresses() {
     if (addresses_.all.size() >= 2) {
       Clues clues{moving_candidates(source_, addresses_.all, reader_.terms.bin_seconds)};

@@ -27,6 +27,7 @@ void Screen::add(const Bundle& bundle, std::span<const Neighbourhood> near, Visi
   open_.cells += bundle.cells;
   widest_ = std::max(widest_, outliner_.add(bundle, near, draft_));
   count_blocks(bundle, near);
+  if (bundle.is_whole) finish(visitor);
 }
 
 void Screen::finish(Visitor visitor) {

@@ -21,7 +21,7 @@ class Screen {
   Screen(const FibreReader& reader, bool has_sites) : outliner_(reader, has_sites) {}
 
   // A source's bundles follow each other. Both call the visitor with the last source, if that is
-  // complete and may scan or has leads.
+  // complete and may scan or has leads. That of a whole bundle is complete at once.
   void add(const Bundle& bundle, std::span<const Neighbourhood> near, Visitor visitor);
   void finish(Visitor visitor);
 
