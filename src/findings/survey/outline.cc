@@ -17,6 +17,10 @@ uint32_t weight_of(const Fibre& fibre) {
   return std::max(first, 4U * !is_light(fibre));
 }
 
+bool stands_out(const Bundle& bundle, uint32_t widest, size_t all, double share, uint64_t least) {
+  return widest >= share * all && (!bundle.is_whole || widest >= least);
+}
+
 }  // namespace
 
 void Outline::Port::add(const Port& other) {
@@ -246,29 +250,47 @@ uint32_t Outliner::count(std::span<const Fibre> fibres, std::span<const Neighbou
   return widest;
 }
 
+// Whether a port can have neither a lead nor a scattered scan. The web's two ports count together.
+bool Outliner::is_plain(const Count& count, const Bundle& whole) {
+  if (stands_out(whole, count.widest, count.fibres, kNarrow.least_share, kNarrow.least_hosts))
+    return false;
+  if (count.fibres < kPolicy.scattered_hosts) return true;
+  const Key port = whole.labels[flows::kPort][count.port];
+  return Policy::is_web(port) ? 2 * count.fibres < kPolicy.web_hosts
+                              : count.fibres < kPolicy.scattered_hosts_on(port);
+}
+
 uint64_t Outliner::add(uint64_t site, const Bundle& bundle, std::span<const Neighbourhood> near,
                        Draft& draft) {
-  const auto stands_out = [&](uint32_t widest, size_t all, double share, uint64_t least) {
-    return widest >= share * all && (!bundle.is_whole || widest >= least);
-  };
   const std::span fibres = bundle.fibres;
   const uint32_t widest = count(fibres, near);
+  const std::span counts = std::span(counts_).subspan(1, ports_);
+  const bool has_leading_host =
+      stands_out(bundle, widest, fibres.size(), kPolicy.victim_share, kPolicy.ports_of_share);
+  const auto forget_ports = [&] {
+    for (const Count& count : counts) place_of_port_[count.port] = 0;
+  };
+  if (draft.omits_plain && bundle.is_whole && !has_leading_host &&
+      widest < kPolicy.ports_of_quiet_source &&
+      std::ranges::all_of(counts, [&](const Count& it) { return is_plain(it, bundle); })) {
+    forget_ports();
+    return widest;
+  }
   Outline& outline = draft.outline;
   Leaders& hosts = outline.hosts_by_site_[site];
-  if (stands_out(widest, fibres.size(), kPolicy.victim_share, kPolicy.ports_of_share)) {
+  if (has_leading_host) {
     for (const Key host : bundle.hosts()) hosts.add(host, 1, kPolicy.victim_share);
   } else {
     hosts.add_spread(fibres.size(), widest);
   }
 
-  const std::span counts = std::span(counts_).subspan(1, ports_);
   const auto is_kept = [](const Count& it) { return it.fibres >= kFewestOnPort; };
   outline.ports_.reserve(outline.ports_.size() + std::ranges::count_if(counts, is_kept));
   bool looks_again = !bundle.is_whole;
   for (Count& count : counts | std::views::filter(is_kept)) {
     Outline::Port& port = outline.ports_[{site, bundle.labels[flows::kPort][count.port].low}];
     for (size_t i = 0; i < port.light.size(); ++i) port.light[i] += count.by_flows[i];
-    if (stands_out(count.widest, count.fibres, kNarrow.least_share, kNarrow.least_hosts)) {
+    if (stands_out(bundle, count.widest, count.fibres, kNarrow.least_share, kNarrow.least_hosts)) {
       count.voting = &port;
       looks_again = true;
     } else {
@@ -284,7 +306,7 @@ uint64_t Outliner::add(uint64_t site, const Bundle& bundle, std::span<const Neig
                              static_cast<uint8_t>(weight_of(fibre))});
     }
   }
-  for (const Count& count : counts) place_of_port_[count.port] = 0;
+  forget_ports();
   return widest;
 }
 

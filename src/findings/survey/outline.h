@@ -100,6 +100,7 @@ class Outliner {
 
     Outline outline;
     std::vector<Loose> loose;  // The fibres of the ports that were small in their bundles.
+    bool omits_plain = false;  // A whole source's site at which it can have no scan and no lead.
   };
 
   // `has_sites` is false if no destination belongs to one.
@@ -126,6 +127,7 @@ class Outliner {
 
   void place_ports(std::span<const Fibre> fibres);
   uint32_t count(std::span<const Fibre> fibres, std::span<const Neighbourhood> near);
+  static bool is_plain(const Count& count, const Bundle& whole);
   uint64_t add(uint64_t site, const Bundle& bundle, std::span<const Neighbourhood> near,
                Draft& draft);
 

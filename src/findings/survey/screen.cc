@@ -25,6 +25,7 @@ void Screen::add(const Bundle& bundle, std::span<const Neighbourhood> near, Visi
   open_.source = bundle.source;
   open_.index = bundle.source_index;
   open_.cells += bundle.cells;
+  draft_.omits_plain = true;
   widest_ = std::max(widest_, outliner_.add(bundle, near, draft_));
   count_blocks(bundle, near);
   if (bundle.is_whole) finish(visitor);
