@@ -1,10 +1,11 @@
 // Times the surveys of a team of threads on the standard stream, with all hours but the last
 // sealed.
 //
-//     survey_bench [ENTRIES [HOURS [WORKERS [TILES]]]]
+//     survey_bench [ENTRIES [HOURS [WORKERS [TILES [SOURCES]]]]]
 //
 // Given TILES, the team holds only the stream's largest proxy, in so many tiles for each worker.
-// That is the hardest source of a tensor that is far too large for one machine.
+// That is the hardest source of a tensor that is far too large for one machine. Given SOURCES, it
+// holds so many of the busiest residents instead, of which a large cluster cuts a thousand.
 
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -16,6 +17,7 @@
 #include "findings/quick/quick_survey.h"
 #include "findings/survey/deep_survey.h"
 #include "sealed/test_files.h"
+#include "tools/generator/standard_cells.h"
 #include "tools/generator/stream.h"
 #include "tools/study/thread_team.h"
 
@@ -66,12 +68,14 @@ class CountingTeam final : public Team {
 
 class Bench {
  public:
-  Bench(const generator::Spec& spec, size_t workers, size_t proxy_tiles)
+  Bench(const generator::Spec& spec, size_t workers, size_t proxy_tiles, size_t residents)
       : stream_(spec),
         workers_(workers),
+        residents_(residents),
         proxy_script_(proxy_tiles > 0 ? standard_script(spec) : nullptr),
         meeting_(static_cast<ptrdiff_t>(workers)) {
-    const tensor::Entries sample = make(0, std::min<uint64_t>(stream_.batches(), 50), 1);
+    const tensor::Entries sample =
+        make(0, std::min<uint64_t>(stream_.batches(), residents_ > 0 ? 5000 : 50), 1);
     std::vector<Position> positions(sample.size());
     for (size_t i = 0; i < sample.size(); ++i) positions[i] = position_of(sample, i);
     std::ranges::sort(positions);
@@ -93,8 +97,11 @@ class Bench {
       // The first hours show which destinations are crowded.
       if (team.is_root() && 4 * hour <= 3 * hours) seconds_.clear();
       for (const uint64_t end = stream_.batches() * (hour + 1) / hours; first < end;) {
-        const uint64_t last =
-            std::min(first + kBatchesInRound * workers_ * (proxy_script_ ? 50 : 1), end);
+        const uint64_t last = std::min(first + kBatchesInRound * workers_ *
+                                                   (residents_ > 0  ? 1000
+                                                    : proxy_script_ ? 50
+                                                                    : 1),
+                                       end);
         const tensor::Cells changes =
             store.apply(own(team, std::exchange(first, last), last, 1), ++stamp);
         store.compact(10 * changes.pieces());
@@ -143,8 +150,14 @@ class Bench {
     const generator::Spec& spec = stream_.spec();
     const uint64_t bin = bin_sending(spec, stream_.entries_before(std::midpoint(first, end)));
     const std::vector lanes = proxy_script_->lanes(bin);
-    const generator::Lane& lane = *std::ranges::find(
-        lanes, generator::Kind::kProxy, [](const auto& it) { return it.campaign->kind; });
+    const auto kind = residents_ > 0 ? generator::Kind::kChatter : generator::Kind::kProxy;
+    generator::Lane lane =
+        *std::ranges::find(lanes, kind, [](auto& it) { return it.campaign->kind; });
+    generator::Campaign some = *lane.campaign;
+    if (residents_ > 0) {
+      lane.fresh = lane.fresh * residents_ / std::exchange(some.sources.count, residents_);
+      lane.cells = std::make_shared<generator::NoiseCells>(some, bin, lane.fresh);
+    }
     const auto cell_at = [&](uint64_t batch) {
       return batch * spec.hours * lane.fresh / stream_.batches();
     };
@@ -189,6 +202,7 @@ class Bench {
 
   const generator::Stream stream_;
   const size_t workers_;
+  const size_t residents_;
   // The nodes of a large cluster are small, and give surveys the least memory.
   const Terms terms_{.memory_bytes = workers_ > 16 ? 32 << 20 : UINT64_MAX};
   const std::unique_ptr<generator::Script> proxy_script_;
@@ -208,7 +222,7 @@ int main(int argc, char** argv) {
   };
   const size_t workers = argument(3, 1);
   tidecp::findings::Bench bench({.entries = argument(1, 70'000'000), .hours = argument(2, 8)},
-                                workers, argument(4, 0));
+                                workers, argument(4, 0), argument(5, 0));
   const auto traffic =
       tidecp::study::run_team(workers, [&](tidecp::Team& team) { bench.run(team); });
   bench.report(bench.cells(), "a cell");
