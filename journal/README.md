@@ -207,6 +207,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Attacks with no rule, for the generator](attacks-with-no-rule.md)
 - [Hosts that behave like a given one](similar-hosts.md)
 - [Why a full survey still reads the window](surveys-and-the-window.md)
+- [Surveys on large teams](surveys-on-large-teams.md)
 
 ## Sites, access and the console
 
