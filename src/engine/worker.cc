@@ -141,6 +141,7 @@ void Worker::work_forever() {
         ++failures_;
       }
     }
+    site_.rpc.throttle().lift();
     // If no team failed, the trouble was here: perhaps this node cannot reach the log's holders.
     const auto failure = site_.teams.failure(attempt.number);
     stuck_ = {attempt.number, failure ? failure->suspect : site_.rpc.self()};

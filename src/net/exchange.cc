@@ -59,7 +59,7 @@ std::vector<Bytes> hop(Mailbox& mailbox, std::span<const size_t> receivers,
     const size_t i = (own + turn) % receivers.size();
     if (i != own) outgoing.push_back({receivers[i], parcels[i]});
   }
-  const Step step = mailbox.send(outgoing);
+  const Step step = mailbox.send_in_bulk(outgoing);
   parcels.clear();
 
   std::vector<size_t> others(senders.begin(), senders.end());
@@ -93,7 +93,7 @@ std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hop
     if (is_large) large.push_back({to, part});
     by_receiver[hops.front().toward[to]].put(Item{self, to, is_large ? "" : part});
   }
-  const Step direct_step = mailbox.send(large);
+  const Step direct_step = mailbox.send_in_bulk(large);
   outgoing.clear();
 
   std::vector<Bytes> bundles;

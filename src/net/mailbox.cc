@@ -6,6 +6,8 @@ namespace tidecp::net {
 namespace {
 
 constexpr size_t kChunkBytes = (size_t{1} << 20) - 64;  // With its header, within a size class.
+constexpr size_t kThrottledChunkBytes = (size_t{64} << 10) - 64;
+constexpr size_t kLeastThrottledBytes = size_t{4} << 10;
 constexpr size_t kWindowBytes = size_t{4} << 20;
 constexpr Duration kRoomPoll = 1ms;
 constexpr Duration kLongestWork = 2s;
@@ -40,8 +42,14 @@ Mailbox::~Mailbox() {
   env_.locked([this] { office_.leave(team_); });
 }
 
+Step Mailbox::send(const std::vector<Outgoing>& parcels) { return send(parcels, false); }
+
+Step Mailbox::send_in_bulk(const std::vector<Outgoing>& parcels) {
+  return send(parcels, may_throttle_);
+}
+
 // The parcels take turns, a chunk each, so that a slow receiver holds up only its own.
-Step Mailbox::send(const std::vector<Outgoing>& parcels) {
+Step Mailbox::send(const std::vector<Outgoing>& parcels, bool may_throttle) {
   const Step step = next_step_++;
   std::vector<Transfer> transfers;
   transfers.reserve(parcels.size());
@@ -55,7 +63,11 @@ Step Mailbox::send(const std::vector<Outgoing>& parcels) {
     office_.rpc().router().detours().find(ways);
     while (!transfers.empty()) {
       wait_for_room(transfers);
-      send_chunks(step, transfers);
+      if (may_throttle && office_.rpc().throttle().is_limited()) {
+        send_throttled_chunks(step, transfers);
+      } else {
+        send_chunks(step, transfers, kChunkBytes);
+      }
       std::erase_if(transfers, std::mem_fn(&Transfer::done));
     }
     box_->sent_before = next_step_;
@@ -76,14 +88,27 @@ void Mailbox::wait_for_room(const std::vector<Transfer>& transfers) {
   watch(kNoStep, kRoomPoll, any_room);
 }
 
-void Mailbox::send_chunks(Step step, std::vector<Transfer>& transfers) {
+// The waits are no work of this member's.
+void Mailbox::send_throttled_chunks(Step step, std::span<Transfer> transfers) {
+  for (Transfer& transfer : transfers) {
+    if (!has_room(transfer)) continue;
+    if (transfer.rest.size() >= kLeastThrottledBytes) {
+      const Time began = env_.now();
+      office_.rpc().throttle().take(std::min(transfer.rest.size(), kThrottledChunkBytes));
+      resumed_at_ += env_.now() - began;
+    }
+    send_chunks(step, {&transfer, 1}, kThrottledChunkBytes);
+  }
+}
+
+void Mailbox::send_chunks(Step step, std::span<Transfer> transfers, size_t chunk_bytes) {
   std::vector<std::pair<Transfer*, Bytes>> chunks;
   for (Transfer& transfer : transfers) {
     if (has_room(transfer)) chunks.emplace_back(&transfer, Bytes());
   }
   env_.unlocked([&] {
     for (auto& [transfer, message] : chunks) {
-      const BytesView piece = transfer->rest.substr(0, kChunkBytes);
+      const BytesView piece = transfer->rest.substr(0, chunk_bytes);
       transfer->rest.remove_prefix(piece.size());
       message = pack(Chunk{team_, step, transfer->chunks++, transfer->rest.empty()}, piece);
     }

@@ -24,6 +24,9 @@ class Mailbox {
   // Takes the next step, in which this member sends these parcels and no others.
   Step send(const std::vector<Outgoing>& parcels);
 
+  // The same for a step in which all members send much. It may be throttled.
+  Step send_in_bulk(const std::vector<Outgoing>& parcels);
+
   // The step that the next send() will take.
   Step next_step() const { return next_step_; }
 
@@ -35,6 +38,7 @@ class Mailbox {
   std::optional<NodeId> suspect() const { return suspect_; }
   void note_idle() { resumed_at_ = env_.now(); }
   void count_no_work() { counts_work_ = false; }
+  void allow_throttling() { may_throttle_ = true; }
   Duration waited() const { return waited_; }
 
  private:
@@ -49,7 +53,9 @@ class Mailbox {
 
   bool has_room(const Transfer& transfer) const;
   void wait_for_room(const std::vector<Transfer>& transfers);
-  void send_chunks(Step step, std::vector<Transfer>& transfers);
+  Step send(const std::vector<Outgoing>& parcels, bool may_throttle);
+  void send_chunks(Step step, std::span<Transfer> transfers, size_t chunk_bytes);
+  void send_throttled_chunks(Step step, std::span<Transfer> transfers);
   void watch(Step step, Duration poll, absl::FunctionRef<bool()> ready);
   void ping_awaited();
   void throw_if_ended() const;
@@ -68,6 +74,7 @@ class Mailbox {
   Duration waited_{};
   Time resumed_at_ = env_.now();
   bool counts_work_ = true;
+  bool may_throttle_ = false;
 };
 
 }  // namespace tidecp::net

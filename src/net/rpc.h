@@ -16,6 +16,7 @@
 #include "base/wire.h"
 #include "env/env.h"
 #include "net/router.h"
+#include "net/throttle.h"
 
 namespace tidecp::net {
 
@@ -63,6 +64,7 @@ class Rpc {
   Env& env() const { return env_; }
   NodeId self() const { return self_; }
   Router& router() { return router_; }
+  Throttle& throttle() { return throttle_; }
   const Topology& topology() const { return router_.topology(); }
 
   // `handler(from, message)` must not wait.
@@ -202,6 +204,7 @@ class Rpc {
   const NodeId self_;
   uint64_t next_call_;
   Router router_;
+  Throttle throttle_{env_};
   absl::flat_hash_map<MessageKind, RawHandler> handlers_;
   std::map<MessageKind, Backlog> backlogs_;  // Of serve_together().
   std::function<bool(NodeId)> is_unreachable_;

@@ -103,6 +103,7 @@ bool PeerTeam::abandoned() const { return mailbox_->ended(); }
 std::optional<NodeId> PeerTeam::suspect() const { return mailbox_->suspect(); }
 Duration PeerTeam::waited() const { return mailbox_->waited(); }
 void PeerTeam::count_no_work() { mailbox_->count_no_work(); }
+void PeerTeam::allow_throttling() { mailbox_->allow_throttling(); }
 void PeerTeam::note_idle() { mailbox_->note_idle(); }
 
 Teams::Teams(Rpc& rpc, TeamOptions options)

@@ -60,6 +60,9 @@ class PeerTeam final : public Team {
   void note_idle();
   void count_no_work();  // The same for all of its time.
 
+  // Its exchanges then go no faster than Rpc::throttle() lets them.
+  void allow_throttling();
+
  private:
   std::unique_ptr<Mailbox> mailbox_;
   const Topology& topology_;

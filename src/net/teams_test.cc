@@ -106,6 +106,29 @@ Job every_call(size_t most_bytes) {
   };
 }
 
+// Each of nine members sends 1.6 MB.
+Duration time_of_exchange(bool may_throttle, Duration limit_lasts) {
+  Cluster cluster(1, 9);
+  const Time began = cluster.world.now();
+  const auto& outcomes = cluster.start([&](Env& env, PeerTeam& team) {
+    env.locked([&] {
+      cluster.nodes[team.seat()]->rpc.throttle().limit(400e3, env.now() + limit_lasts);
+      if (may_throttle) team.allow_throttling();
+    });
+    const auto incoming = team.exchange(std::vector(9, Bytes(200'000, 'a' + team.seat())));
+    for (size_t seat = 0; seat < 9; ++seat) EXPECT_EQ(incoming[seat], Bytes(200'000, 'a' + seat));
+  });
+  EXPECT_TRUE(
+      cluster.world.run_until([&] { return std::ranges::all_of(outcomes, succeeded); }, 1min));
+  return cluster.world.now() - began;
+}
+
+TEST(Teams, AThrottleSlowsOnlyThoseThatAllowItAndOnlyUntilItLapses) {
+  EXPECT_NEAR(to_seconds(time_of_exchange(true, 1min)), 4, 0.3);
+  EXPECT_NEAR(to_seconds(time_of_exchange(true, 1s)), 1, 0.1);
+  EXPECT_LT(time_of_exchange(false, 1min), 100ms);
+}
+
 Job scatter_from_one_in(size_t gap) {
   return [gap](Env& /*env*/, PeerTeam& team) {
     std::vector<Bytes> outgoing(team.size());

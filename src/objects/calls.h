@@ -24,15 +24,24 @@ struct Failures {
 };
 
 // Sends each node its one request. Returns the replies, and adds the other nodes to `failures`.
+// Requests that count for `throttled_bytes` each leave as the node's throttle lets them.
 template <class Request>
 std::map<NodeId, typename Request::Reply> call_all(net::Rpc& rpc, const IsAway& is_away,
                                                    std::vector<std::pair<NodeId, Request>> requests,
-                                                   Failures& failures) {
+                                                   Failures& failures, size_t throttled_bytes = 0) {
   Env& env = rpc.env();
-  const Time deadline = env.now() + patience_among(requests.size());
+  const Duration patience = patience_among(requests.size());
   fragments::NodeSet awaited(std::views::keys(requests));
   net::Calls<Request> calls(rpc);
+  // Each starts somewhere else, so that no node hears from all at once.
+  const bool is_throttled = throttled_bytes > 0 && rpc.throttle().is_limited();
+  if (is_throttled) std::ranges::rotate(requests, requests.begin() + rpc.self() % requests.size());
+  for (; is_throttled && !requests.empty() && rpc.throttle().is_limited(); requests.pop_back()) {
+    rpc.throttle().take(throttled_bytes);
+    calls.add_all({std::move_iterator(requests.end() - 1), std::move_iterator(requests.end())});
+  }
   calls.add_all(std::move(requests));
+  const Time deadline = env.now() + patience;
   std::map<NodeId, typename Request::Reply> replies;
   while (calls.outstanding() > 0) {
     auto answer = calls.next(env.now() + kGlance);

@@ -108,7 +108,10 @@ void Coder::put(const Receipt& receipt, Chunks chunks, Failures& failures) {
   for (auto& [node, its] : chunks) {
     puts.emplace_back(node, Put{Fragment::of(receipt), receipt.era, std::move(its)});
   }
-  call_all(rpc_, site_.is_away_since(receipt.era), std::move(puts), failures);
+  // Each chunk is sent again by a relay, which waits for no throttle.
+  const size_t bytes_each =
+      puts.empty() ? 0 : 2 * puts.front().second.chunks.size() * chunk_bytes(receipt);
+  call_all(rpc_, site_.is_away_since(receipt.era), std::move(puts), failures, bytes_each);
 }
 
 Coder::Chunks Coder::rebuild_lacking(const CodeSpan& request, const Receipt& held,

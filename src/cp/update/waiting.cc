@@ -318,7 +318,7 @@ Flushed flush_rows(Context context, const Model& frozen, const Cells* all) {
 }
 
 std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
-  auto& [before, after, placement, most_patience, calls_for_hosts] = flushed;
+  auto& [before, after, placement, most_patience, calls_for_hosts, has_caught_up] = flushed;
   if (!live.waiting || !before.waiting || live.waiting->base != before.waiting->base) {
     return std::nullopt;
   }
@@ -333,7 +333,7 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   // A refresh may have corrected the live model meanwhile.
   after.summary.inner += (live.summary.inner - live.waiting->books.inner) -
                          (before.summary.inner - before.waiting->books.inner);
-  if (!before.waiting->held.empty())
+  if (!before.waiting->held.empty() && !has_caught_up)
     after.patience =
         std::min(next_patience(*context.settings.update, before, after), most_patience);
   if (const size_t seen = before.waiting->held.size(); seen < live.waiting->held.size()) {
@@ -345,6 +345,15 @@ std::optional<Model> join(Context context, Flushed flushed, const Model& live) {
   after.watch = live.watch;
   after.shown = live.shown;
   return std::move(after);
+}
+
+Flushed catch_up_flush(Context context, Flushed flushed, const Model& live) {
+  std::optional<Model> joined = join(context, flushed, live);
+  if (!joined) return flushed;
+  return {.before = live,
+          .after = *std::move(joined),
+          .placement = context.placement,
+          .has_caught_up = true};
 }
 
 Legacy Legacy::of(const Model& model) {

@@ -37,6 +37,7 @@ struct Flushed {
   partition::Placement placement;   // Of their rows.
   double most_patience = HUGE_VAL;  // With which the next flush fits in memory.
   bool calls_for_hosts = false;     // `after` is due for check_hosts(), which may take far longer.
+  bool has_caught_up = false;
 };
 
 // Solves the rows for all changes since the last flush. `all` is as for absorb().
@@ -48,6 +49,9 @@ Flushed flush_rows(Context context, const Model& frozen, const tensor::Cells* al
 // Adds a flush to the model that rounds have made of the frozen one meanwhile. What they have left
 // waiting still waits. Absent if a full refresh or distrust() has made the flush obsolete.
 std::optional<Model> join(Context context, Flushed flushed, const Model& live);
+
+// Takes in again what `live` has had since the flush, so that a later join() has less to do.
+Flushed catch_up_flush(Context context, Flushed flushed, const Model& live);
 
 // The rest is local, and about the whole team.
 

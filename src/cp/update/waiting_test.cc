@@ -500,6 +500,36 @@ TEST_P(WaitingTest, AFlushBesideRoundsGivesWhatOneBeforeThemDoes) {
   }
 }
 
+TEST_P(WaitingTest, AFlushThatCatchesUpInStagesGivesWhatOneThatIsJoinedAtOnceDoes) {
+  Replay staged = grown(GetParam());
+  send_parts(staged, 20);
+  staged.start_flush();
+  Replay at_once = staged;
+  for (uint64_t part = 20; part < 25; ++part) {
+    for (Replay* replay : {&staged, &at_once}) {
+      replay->round(new_hosts(part));
+      if (part == 22) replay->place(partition::Placement::even(first_nodes(GetParam()), 3));
+    }
+    if (part % 2 == 1) staged.catch_up_flush();
+  }
+  staged.finish_flush();
+  at_once.finish_flush();
+  EXPECT_EQ(root_model(staged).patience, root_model(at_once).patience);
+  EXPECT_NEAR(flush_urgency(root_model(staged)), flush_urgency(root_model(at_once)), 0.01);
+  for (int flushes = 0; flushes < 2; ++flushes) {
+    EXPECT_EQ(staged.summary().nonzeros, measure(staged).nonzeros);
+    EXPECT_NEAR(staged.summary().energy, at_once.summary().energy, 1e-6);
+    EXPECT_NEAR(staged.exact_fit(), at_once.exact_fit(), 1e-5);
+    EXPECT_NEAR(fit(staged.summary()), fit(at_once.summary()), 5e-5);
+    for (const uint64_t source : {7, 90'020, 90'022, 90'024}) {
+      const std::vector cell{key(source), key(2), key(0), key(kHours)};
+      EXPECT_NEAR(predicted(staged, cell), predicted(at_once, cell), 0.01);
+    }
+    flush_now(staged);
+    flush_now(at_once);
+  }
+}
+
 // Sifted cells take far more memory than their changes, and the members exchange their labels.
 TEST_P(WaitingTest, ManyChangesAreNotSiftedForARoundThatAFlushReplaces) {
   Replay replay = grown(GetParam());

@@ -32,7 +32,7 @@ class Job {
   Job(const Attempt& attempt, uint32_t number, Body body, Priority priority = Priority::kBackground,
       Work work = Work::kEven, std::source_location where = std::source_location::current()) LOCKED
       : outcome_(std::make_shared<Outcome>()) {
-    auto task = [attempt, number, work, where, body = std::move(body),
+    auto task = [attempt, number, priority, work, where, body = std::move(body),
                  outcome = outcome_]() LOCKED mutable {
       const timeline::Phase phase(file_stem(where), attempt.number, number);
       Env& env = attempt.env();
@@ -40,6 +40,7 @@ class Job {
       const auto team =
           attempt.site.teams.join(attempt.number, number, *attempt.workers, Lane::kBulk);
       if (work == Work::kMostlyOnRoot && team->is_root()) team->count_no_work();
+      if (priority == Priority::kBackground) team->allow_throttling();
       try {
         outcome->result = unlocked(env, [&] { return std::exchange(body, {})(attempt, *team); });
       } catch (const Error& error) {

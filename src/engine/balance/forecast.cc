@@ -89,17 +89,27 @@ partition::Forecast forecast(const Attempt& attempt, const Share& share,
     calls.add(writer, ask);
   }
   std::vector<partition::Load> counted(kMaxNodes);
-  size_t counters = 0;
-  const Time deadline = attempt.env().now() + kPatience;
+  uint64_t counted_entries = 0;
+  size_t answers = 0;
+  const bool is_sparse = attempt.site.rpc.topology().is_sparse(workers);
+  const Time began = attempt.env().now();
+  Time deadline = began + kPatience;
   while (const auto answer = calls.next(deadline)) {
+    // The slowest of many writers takes several times as long as most, and knows little more.
+    if (is_sparse && ++answers == asks.size() * 3 / 4) {
+      const Time now = attempt.env().now();
+      deadline = std::min(deadline, now + (now - began) / 2);
+    }
     if (!answer->reply) continue;
     const auto& [heavy, entries] = *answer->reply;
     std::ranges::copy(heavy, std::back_inserter(forecast.heavy));
     if (entries.size() != kMaxNodes) continue;
     for (NodeId node = 0; node < kMaxNodes; ++node) counted[node].arriving += entries[node];
-    ++counters;
+    counted_entries += asks.at(answer->from).entries;
   }
-  if (!by_node || counters < asks.size()) return forecast;
+  if (!by_node || 4 * counted_entries < 3 * forecast.entries) return forecast;
+  for (partition::Load& load : counted)
+    load.arriving *= static_cast<double>(forecast.entries) / counted_entries;
   for (size_t seat = 0; seat < tallies.size(); ++seat) {
     counted[(*attempt.workers)[seat]].stored = tallies[seat].load.stored;
   }

@@ -18,6 +18,11 @@ constexpr double kFewCells = 100'000;
 constexpr double kSlightShare = 0.005;
 constexpr double kSlightEntries = 1000;
 
+// On a sparse cluster a hand-over adds a dozen hops to its round, and some worker always has more
+// arriving than the others. So while none stores this much more or less than the mean, they rest.
+constexpr double kEvenlyStored = 0.05;
+constexpr Duration kSparseRest = 30s;
+
 // A host with less than this share of the mean is still being filled.
 constexpr double kFilled = 0.75;
 
@@ -99,6 +104,13 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
       total.stored >= kFewCells &&
       change < std::min(kSlightShare * total.stored, kSlightEntries * tallies.size());
   if (is_slight && !draining && !continuing_ && staying == aim_.hosts) return std::nullopt;
+  const auto is_even = [mean = total.stored / staying.size()](const partition::Load& load) {
+    return std::abs(load.stored - mean) <= kEvenlyStored * mean;
+  };
+  if (attempt_.site.rpc.topology().is_sparse(tallies.size()) && !draining &&
+      attempt_.env().now() < finished_at_ + kSparseRest && std::ranges::all_of(totals, is_even)) {
+    return std::nullopt;
+  }
   const auto limits = partition::limits(total, staying.size(), attempt_.site.options.strategy);
   const bool needed = draining || needs_split(largest, limits) || !partition::is_balanced(totals) ||
                       partition::is_crowded(count_tiles(tallies), tiles_, staying.size());
@@ -149,6 +161,7 @@ void RebalanceSchedule::note_finish(const Rebalanced& step, Duration hand_over_t
   const Time now = attempt_.env().now();
   next_ = now + (changed ? (time_per_delay() - 1) * hand_over_took : 1s + 2 * (now - started_at_));
   if (is_only_shedding()) next_ = std::max(next_, now + kShedRest);
+  finished_at_ = now;
   running_ = false;
   continuing_ = changed;
   settled_ &= !changed;

@@ -20,6 +20,8 @@ class RebalanceSchedule {
   // and tiles are moving or about to.
   bool is_filling_a_host(std::span<const Tally> tallies) const;
 
+  bool is_emptying_a_host() const { return running_ && aim_.is_lending; }
+
   // The edits that should come before a round on the stripes after the share's, up to `through`.
   // It waits for their writers.
   partition::Edits spread_for(const Share& share, ledger::StripeNumber through,
@@ -53,6 +55,7 @@ class RebalanceSchedule {
   double stored_ = 0;    // The cells when it did.
   Time started_at_;
   Time next_;
+  Time finished_at_;
   Time next_spread_;
   size_t tiles_ = 0;         // After the last rebalance.
   bool continuing_ = false;  // The last rebalance ran out of budget, or may have.

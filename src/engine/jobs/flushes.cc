@@ -10,6 +10,11 @@ namespace {
 
 constexpr double kBesideRefresh = 1.75;  // Of cp::flush_urgency().
 
+// It is above the most that haste gives a flush from its start.
+constexpr double kPressing = 2.1;
+
+constexpr int kMostRoundsAtJoin = 2;
+
 // The hosts rest so many times as long as their last job took.
 constexpr int kHostsRest = 8;
 
@@ -27,6 +32,11 @@ void Flushes::plan(Plan& plan) {
     const bool awaited = plan.share.lacks_files ? cp::is_waiting(model) : cp::awaits_flush(model);
     command_.start = schedule_.take(plan.now(), {awaited, urgency >= 1, !plan.lacks_stripes()});
   }
+  if (command_.start) {
+    missed_rounds_ = 0;
+    missed_before_ = INT_MAX;
+  }
+  plan.jobs.presses |= urgency > kPressing;
   // It holds up the next round, but not the version that is on its way.
   plan_end(plan, plan.lacks_stripes() && cp::is_waiting(model) && urgency > cp::kFlushOverdue);
 }
@@ -46,17 +56,29 @@ void Flushes::plan_end(const Plan& plan, bool is_overdue) {
     cancellation_.cancel();
     has_cancelled_ = true;
   }
-  command_.finish = is_done || is_overdue;
+  command_.catch_up = is_done && !is_overdue && !plan.jobs.presses && should_catch_up();
+  if (command_.catch_up) missed_before_ = std::exchange(missed_rounds_, 0);
+  command_.finish = (is_done && !command_.catch_up) || is_overdue;
+}
+
+// A sparse cluster's flush lasts for many rounds, and the next would wait seconds for their changes
+// to be taken in again.
+bool Flushes::should_catch_up() const {
+  return worker_.attempt.site.rpc.topology().is_sparse(worker_.team.size()) &&
+         missed_rounds_ > kMostRoundsAtJoin && missed_rounds_ < missed_before_;
 }
 
 void Flushes::plan_with_round(Plan& plan) {
-  if (plan.through > plan.share.through) schedule_.note_round(plan.now());
+  if (plan.through == plan.share.through) return;
+  schedule_.note_round(plan.now());
+  ++missed_rounds_;
 }
 
 bool Flushes::before_round(const Step& /*step*/) {
   if (command_.start) start();
   if (command_.hosts == Action::kStart) start_hosts();
   if (command_.hosts == Action::kFinish) finish_hosts();
+  if (command_.catch_up) catch_up();
   return command_.finish && finish();
 }
 
@@ -98,15 +120,29 @@ void Flushes::finish_hosts() {
   if (are_hosts_of_job_) with_hosts_ = std::move(solved);
 }
 
-// Returns whether any rows have changed.
-bool Flushes::finish() {
+void Flushes::catch_up() {
+  auto job = [flushed = take(), live = worker_.share.model, placement = worker_.share.placement](
+                 const Attempt& attempt, Team& team) mutable {
+    flushed = cp::catch_up_flush(attempt.context(team, *placement), std::move(flushed), live);
+    send_ahead(attempt, team, flushed.after.rows);
+    return std::move(flushed);
+  };
+  worker_.start(job_, std::move(job));
+}
+
+cp::Flushed Flushes::take() {
   auto [flushed, took] = worker_.finish(job_);
   frozen_cells_ = {};
   are_hosts_of_job_ = false;
   if (with_hosts_) flushed.after = *std::exchange(with_hosts_, {});
   if (worker_.team.is_root()) spdlog::debug("a flush took {:.3f} s", to_seconds(took));
-  if (cp::awaits_flush(flushed.before)) schedule_.note_flush(took);
-  auto joined = cp::join(worker_.context(), std::move(flushed), worker_.share.model);
+  if (!flushed.has_caught_up && cp::awaits_flush(flushed.before)) schedule_.note_flush(took);
+  return std::move(flushed);
+}
+
+// Returns whether any rows have changed.
+bool Flushes::finish() {
+  auto joined = cp::join(worker_.context(), take(), worker_.share.model);
   if (!joined) return false;
   worker_.share.model = *std::move(joined);
   return true;

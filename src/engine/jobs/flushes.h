@@ -10,7 +10,8 @@ namespace tidecp::engine {
 struct FlushCommand {
   bool start = false;
   Action hosts = Action::kNone;
-  bool finish = false;  // Wait for the flush, even if it has only just started.
+  bool catch_up = false;  // Have the flush take in what it has missed, beside the rounds.
+  bool finish = false;    // Wait for the flush, even if it has only just started.
 };
 
 // Solves the rows for the changes that wait (cp/update/waiting.h). A second job may then solve the
@@ -27,10 +28,13 @@ class Flushes : public CommandedJob<FlushCommand> {
 
  private:
   void plan_end(const Plan& plan, bool is_overdue) LOCKED;
+  bool should_catch_up() const;
   void start();
+  void catch_up();
   void start_hosts();
   void finish_hosts();
   bool finish();
+  cp::Flushed take();
 
   WorkerState& worker_;
   FlushSchedule schedule_{worker_.env().now()};
@@ -41,6 +45,8 @@ class Flushes : public CommandedJob<FlushCommand> {
   bool are_hosts_of_job_ = false;        // Or else that flush was joined without them.
   std::optional<cp::Model> with_hosts_;  // What takes the place of its model.
   Time next_hosts_;
+  int missed_rounds_ = 0;       // On the root, like the next: by the job that is running,
+  int missed_before_ = 0;       // and by the one that it has followed.
   bool has_cancelled_ = false;  // On the root.
 };
 

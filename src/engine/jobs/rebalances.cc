@@ -18,6 +18,7 @@ void Rebalances::plan_with_round(Plan& plan) {
   command_.spread = schedule_.spread_for(plan.share, plan.through, plan.tallies);
   command_.finish = has_finished_ = schedule_.must_finish(job_ && job_->done());
   command_.start = schedule_.take_start(plan.tallies);
+  plan.jobs.presses |= schedule_.is_emptying_a_host() || (command_.finish && !job_->done());
   if (command_.finish) plan.may_stage_early = false;
 }
 

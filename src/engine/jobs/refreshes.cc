@@ -27,7 +27,8 @@ cp::Refreshed refresh_after(Expiry& expiry, cp::Context context, Share& frozen,
 
 }  // namespace
 
-void Refreshes::describe(const Plan& /*plan*/, Activity& jobs) {
+void Refreshes::describe(const Plan& plan, Activity& jobs) {
+  jobs.presses |= job_ && cp::sweep_presses(plan.share.model.summary);
   jobs.refreshing = job_.has_value();
   jobs.expiring = expiry_ != nullptr;
   jobs.refresh_done = job_ && job_->done();

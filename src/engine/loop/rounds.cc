@@ -16,6 +16,8 @@ constexpr size_t kCompactionRatio = 10;
 
 constexpr uint64_t kCallsInASum = 2;
 
+constexpr Duration kThrottleLapses = 6s;
+
 constexpr Duration kLoggedHold = 1500ms;
 
 void tally_store(const Share& share, Tally& tally) {
@@ -88,6 +90,10 @@ void Rounds::take(const Step& step, bool is_first) {
   const Duration waited_before = locked(env_, [&]() LOCKED {
     for (JobKind* kind : kinds_) kind->collect();
     attempt_.site.writer.resting_writers = step.resting_writers;
+    net::Throttle& throttle = attempt_.site.rpc.throttle();
+    step.bulk_bytes_per_second
+        ? throttle.limit(*step.bulk_bytes_per_second, started_at + kThrottleLapses)
+        : throttle.lift();
     // The root has moved on to this version, so the one before it is published.
     std::erase_if(progress_.staged,
                   [&](const auto& staged) { return staged.first.first + 1 < step.version; });

@@ -4,12 +4,41 @@
 
 #include "base/parallel.h"
 #include "engine/attempt/cell_totals.h"
+#include "env/read_only_file.h"
 #include "sealed/verify.h"
 
 namespace tidecp::engine {
 namespace {
 
 using ledger::Checkpoint;
+
+// Reads an object no faster than the node's throttle allows.
+class ThrottledFile final : public ReadOnlyFile {
+ public:
+  ThrottledFile(net::Rpc& rpc, std::shared_ptr<File> file) : rpc_(rpc), file_(std::move(file)) {}
+
+  uint64_t size() override { return file_->size(); }
+  Bytes read(uint64_t offset, size_t size) override {
+    constexpr size_t kPieceBytes = 512 << 10;
+    const auto take_turn = [this]() LOCKED {
+      rpc_.throttle().take(2 * kPieceBytes);  // It comes by a relay.
+      return rpc_.throttle().is_limited();
+    };
+    Bytes bytes;
+    for (; size > kPieceBytes && offset < file_->size() && locked(rpc_.env(), take_turn);
+         offset += kPieceBytes, size -= kPieceBytes) {
+      bytes += file_->read(offset, kPieceBytes);
+    }
+    return bytes.empty() ? file_->read(offset, size) : bytes + file_->read(offset, size);
+  }
+  std::vector<Bytes> read_many(std::span<const ByteRange> ranges) override {
+    return file_->read_many(ranges);
+  }
+
+ private:
+  net::Rpc& rpc_;
+  const std::shared_ptr<File> file_;
+};
 
 // Collective. Whether `work` threw on no member.
 bool all_succeed(const Attempt& attempt, Team& team, absl::FunctionRef<void()> work) {
@@ -75,7 +104,8 @@ std::optional<FileHold> write_files(const Attempt& attempt, Team& team, const Sh
     if (!draft) return;
     // The coded copy is the one that counts, and the local one may have rotted on its way there.
     hold.coded = site.objects.open(extents.at(0));
-    const sealed::Reader coded(hold.coded, draft->identity);
+    const sealed::Reader coded(std::make_shared<ThrottledFile>(site.rpc, hold.coded),
+                               draft->identity);
     sealed::verify_checksums(coded);
     mine = {attempt.self(), draft->identity, extents[0], count_labels(coded)};
     hold.local = site.files.open(*mine);

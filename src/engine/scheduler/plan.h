@@ -33,6 +33,7 @@ struct Activity {
   bool outgrew_window = false;   // A backlog has stored more time bins than retention keeps.
   bool copying = false;
   bool filling_host = false;  // Tiles are moving in bulk.
+  bool presses = false;  // Some job must not be throttled, since versions may soon wait for it.
 };
 
 // One step while the root plans it. Each job sees what those before it have decided. Use it under

@@ -14,6 +14,9 @@ namespace {
 // What a job has changed waits this long at most for the stream's next version.
 constexpr Duration kLongestWaitForRound = 1500ms;
 
+// A feed has paused after so long without a round.
+constexpr Duration kLongestGapInFeed = 5s;
+
 Precedence precedence_in(const Plan& plan, bool refreshes_are_put_off) {
   using enum Precedence::Gate;
   using enum Precedence::Cells;
@@ -44,6 +47,7 @@ std::optional<Step> Scheduler::decide(const Share& share, bool unpublished) {
   step.publishes = step.through == state.catalog.last() &&
                    (state.backlog.pending_entries > 0 || !expects_a_round());
   step.pace = pace_.memory();
+  step.bulk_bytes_per_second = bulk_rate(plan);
   step.resting_writers = writers_.resting(plan.now());
   for (const JobKind* kind : kinds_) step.commands.push_back(kind->encoded_command());
   const bool has_work = (step.publishes && plan.rules.may_publish()) ||
@@ -94,6 +98,7 @@ void Scheduler::plan_step(Plan& plan, Step& step) {
     step.round = RoundKind::kStagedEarly;
   }
   if (plan.through > plan.share.through) {
+    throttle_waits_ = attempt_.site.rpc.throttle().waits();
     between_rounds_ = plan.now() - std::exchange(last_round_at_, plan.now());
     spdlog::debug("version {} takes {} entries{}", step.version, plan.round_entries(),
                   is_cells_only ? " of a load" : "");
@@ -115,6 +120,19 @@ bool Scheduler::expects_a_round() const {
          between_rounds_ < kLongestWaitForRound &&
          attempt_.env().now() <
              last_round_at_ + std::min(2 * between_rounds_, kLongestWaitForRound);
+}
+
+// A sparse cluster's round has dozens of hops, each of which waits for the fullest link.
+std::optional<double> Scheduler::bulk_rate(const Plan& plan) const {
+  const Activity& jobs = plan.jobs;
+  const bool is_fed = plan.now() < last_round_at_ + kLongestGapInFeed && !plan.pace.is_load() &&
+                      plan.state().backlog.refusing.empty();
+  const bool presses = jobs.presses || jobs.awaits_refresh || jobs.log_is_too_long ||
+                       jobs.filling_host || plan.rules.lacks_files() ||
+                       plan.state().catalog.needs_repair;
+  if (!is_fed || presses || !attempt_.site.rpc.topology().is_sparse(attempt_.workers->size()))
+    return std::nullopt;
+  return bulk_rate_.bytes_per_second();
 }
 
 // It is repeated as long as it holds, and then taken back: an admission would make the version's
@@ -149,6 +167,9 @@ void Scheduler::note_tallies(std::vector<Tally> tallies) {
   tallies_ = std::move(tallies);
   const net::Topology& topology = attempt_.site.rpc.topology();
   if (!topology.is_sparse(tallies_.size())) return;
+  const bool had_round = std::ranges::any_of(tallies_, &Tally::arrived);
+  if (had_round && attempt_.site.rpc.throttle().waits() > throttle_waits_)
+    bulk_rate_.note_round(attempt_.env().now() - last_round_at_);
   writers_.note_round(tallies_, *attempt_.workers, topology.writers(tallies_.size()),
                       attempt_.env().now());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/scheduler/bulk_rate.h"
 #include "engine/scheduler/job_kind.h"
 #include "engine/scheduler/writer_watch.h"
 
@@ -27,6 +28,7 @@ class Scheduler {
   void observe(const Plan& plan);
   void plan_step(Plan& plan, Step& step);
   bool expects_a_round() const;
+  std::optional<double> bulk_rate(const Plan& plan) const;
   void invite(const Step& step, std::optional<Pace::Invitation> invitation);
   void tell_of_hold(const Step& step, std::optional<uint64_t> most_pending);
 
@@ -34,6 +36,8 @@ class Scheduler {
   const std::span<JobKind* const> kinds_;
   Pace pace_;
   WriterWatch writers_;
+  BulkRate bulk_rate_;
+  uint64_t throttle_waits_ = 0;  // When the last round began.
   std::vector<Tally> tallies_;
   Time last_round_at_ = attempt_.env().now();
   Time last_step_at_ = last_round_at_;

@@ -22,6 +22,7 @@ struct Step {
   PaceMemory pace;
   std::optional<uint64_t> labels;       // Of all workers, if the last step took a LabelCensus.
   std::vector<NodeId> resting_writers;  // See WriterWatch.
+  std::optional<double> bulk_bytes_per_second;  // What each worker's jobs may send from now on.
 };
 
 }  // namespace tidecp::engine

@@ -114,6 +114,12 @@ void Replay::start_flush() {
   flush_round_ = costs_.rounds.calls + setup_.lag_rounds;
 }
 
+void Replay::catch_up_flush() {
+  run([](cp::Context context, Member& member) {
+    member.flushed = cp::catch_up_flush(context, member.flushed.value(), member.model);
+  });
+}
+
 void Replay::finish_flush() {
   Cost cost = run([](cp::Context context, Member& member) {
     auto joined = cp::join(context, *std::exchange(member.flushed, {}), member.model);

@@ -72,6 +72,7 @@ class Replay {
   void round(const tensor::Entries& batch);
   void load(const tensor::Entries& batch);  // The same, but it leaves the model to a refresh.
   void start_flush();
+  void catch_up_flush();
   void finish_flush();
   void start_refresh();  // It begins with a check, and is a full one only if that calls for it.
   void check();
