@@ -136,3 +136,8 @@ The manual's main ratios were measured once more at c23b973b, on one node of `ti
 | three-hosts-labelled | 0.2422 | 0.2387 | 0.986 |
 | `drift` | 0.2322 | 0.2176 | 0.937 |
 | `hot-destination` | 0.2910 | 0.2897 | 0.996 |
+
+## The ratios again in 0.8.0
+
+With the search on a core, seed 8821 and 24 hours gave the same picture. The worst of four versions was 0.952 for `drift`, 0.982 for `hot-destination`, 0.989 for `deep-backfill`, and 0.990 or more for the other nine.
+one-host-72h went from 0.911 to 0.975 in batches of 20,000, and three-hosts-labelled from 0.943 to 0.985 in batches of 5,000. Crossing scans and `sudden_fit` were not run again.
