@@ -118,6 +118,37 @@ def test_a_change_that_a_node_may_yet_make_is_not_made_at_another(cluster: Clust
     assert "may have made the change" in done.stderr
 
 
+def test_a_command_waits_longer_for_a_new_clusters_first_rows(cluster: Cluster) -> None:
+    """The first batch of `ingest` is empty, and the first model of its rows may take longer than the usual 5 s."""
+    published(cluster, "first-rows")
+    empty = {"version": 1, "nonzeros": 0, "staleness": {"batches_behind": 3}}
+    polls = itertools.count()
+    was_waiting: list[bool] = []
+
+    class Searching(BaseHTTPRequestHandler):
+        is_out = False
+
+        def do_GET(self) -> None:
+            reply = cluster.transport.get(cluster.urls[0] + self.path).json()
+            if "covers=false" in self.path:
+                Searching.is_out = next(polls) >= 70  # They are 0.1 s apart at least.
+                reply = reply if Searching.is_out else empty
+            elif "patterns" in self.path:
+                was_waiting.append(not Searching.is_out)
+            body = json.dumps(reply).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), Searching) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        done = run("patterns", "--url", url_of(server.socket))
+        server.shutdown()
+    assert (done.returncode, was_waiting) == (0, [False]), done.stderr
+    assert done.stderr.count("version 1 is empty") == 1
+
+
 def test_a_paused_node_is_left_no_change_to_make_when_it_wakes(cluster: Cluster, hung: socket.socket) -> None:
     urls = f"{url_of(hung)},{cluster.urls[0]}"
     assert tidecp("known-good", "--url", urls, "--remove", "192.0.2.9") == ""

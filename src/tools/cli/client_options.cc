@@ -91,14 +91,22 @@ void warn_of_suspended_tokens(const boost::json::value& reply) {
 
 void await_acknowledged(client::Cluster& cluster) {
   constexpr Duration kPatience = 5s;
-  std::optional<Version> behind;  // Any later version covers what this one lacks.
-  for (const Time end = std::chrono::steady_clock::now() + kPatience;
-       std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(100ms)) {
+  constexpr Duration kPatienceIfEmpty = 5min;  // A new cluster searches its first model afresh.
+  std::optional<Version> behind;               // Any later version covers what this one lacks.
+  bool awaits_first_rows = false;
+  const Time began = std::chrono::steady_clock::now();
+  const auto has_waited = [&](Duration time) {
+    return std::chrono::steady_clock::now() >= began + time;
+  };
+  for (; !has_waited(awaits_first_rows ? kPatienceIfEmpty : kPatience);
+       std::this_thread::sleep_for(100ms)) {
     try {
       const boost::json::value latest = cluster.get_json("/v1/versions/latest?covers=false");
       const auto version = latest.at("version").to_number<Version>();
       if (!behind) behind = version;
       if (version > *behind || latest.at("staleness").at("batches_behind") == 0) return;
+      if (latest.at("nonzeros") == 0 && !std::exchange(awaits_first_rows, true))
+        fmt::print(stderr, "waiting: version {} is empty, and the next has the rows\n", version);
     } catch (const Error& error) {
       if (error.code() != Code::kNotFound) throw;
       behind = 0;

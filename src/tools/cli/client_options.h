@@ -34,7 +34,8 @@ Lineage named_cluster(std::string_view id);
 std::string advice_on_trial(std::string_view id);
 
 // Waits a few seconds for a version that covers all that has been acknowledged so far, as one who
-// has just run `tidecp ingest` expects. Says so if there is only an older one.
+// has just run `tidecp ingest` expects, or minutes if the latest is empty. Says so if there is only
+// an older one.
 void await_acknowledged(client::Cluster& cluster);
 
 // Tells of the named tokens that the reply to a resume calls suspended, if there are any.
