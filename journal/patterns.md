@@ -79,12 +79,30 @@ The surveys took 425 to 461 in the last two runs. Their feed was too fast for fo
 
 The two sets of seeds in the manual differ by builds too: that change of memory landed while the earlier set ran.
 
+### Less memory, and fewer sorts
+
+`pattern_study 100000000 8 1 5 standard` has 8.6M cells an hour, and prints the heap. Times on the shared machine swung by more than these steps gave, so the shares are from profiles.
+
+| Step | Memory | Time |
+|---|---|---|
+| An anchor's rate takes 8 bytes, and its bursts lie in a second table | 179 MB kept became 163 | None. I had expected a half: the misses stayed |
+| A source's births are not sorted, since a host's fibres adjoin | | 3 ns an entry less |
+| Equal words meet in a table, in place of a sort | | 10 ns **more** at first, for a miss that nothing overlapped. Even once 256 are fetched together |
+| A young fibre keeps 8 bytes, and its host's key is read again for the claims | A pass's 198 MB became 151 | 5 to 10 ns more |
+| Counts are kept in pieces of 4,096 | 108 MB became 95, at half the size | |
+| All threads add to one sum for each anchor | It had grown with the threads | Not measured apart |
+| Words travel sorted, as distances | | 4.0 bytes sent for an entry became 2.7, on four workers |
+
+On a node with 16 threads, side by side with `--window 50M --timed-hours 4 --rate 400k`, all but the last took the search from 261 ns an entry to 206. Both builds placed the attacks of four new seeds alike.
+
+A search that a fast feed sets off could skip the open hour, which is about a third of what it reads. That would only make patterns later, and gain nothing at a real pace, so it was left. The table of recurring fibres is probably half empty on this stream, but its need is known only once it is filled, and shrinking it takes a reading of the window.
+
 ## What stands in the way
 
 **The open hour is judged whole every four minutes.** It stays open for 75 minutes, so at a real feed's pace each cell is read about twelve times, and a fast feed reads it little more than once. That is about 0.3% of a core on a node of the target cluster, by these figures, and it still does not follow the window. Reading only the runs with newer stamps would leave about three readings. I did not build it: a slice has a fifteenth of each host's usual callers, so single fibres would stand out falsely, and an attack that is slow for a slice would wait for the hour's end.
 
 **One reading is flat.** Of 290 ns an entry in a profile under load, reading and translating took about 55, keys 40, the memory 30, sorting and judging 75, claims 35, and the first day's one rebuild 45. The prototype's 95 to 190 ns a cell had no decoding and no keys.
 
-**Rates are per anchor, so they follow the hosts:** 1.75 million anchors and 56 MB at 12M cells an hour.
+**Rates are per anchor, so they follow the hosts:** 1.75 million anchors and 28 MB at 12M cells an hour.
 
 **A root holds every sighting of an hour,** up to 4,096 blocks for each site. That was not tried beyond nine members.
