@@ -5,24 +5,31 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
+#include <chrono>
 #include <exception>
 #include <memory>
 #include <mutex>
+#include <utility>
+#include <vector>
 
+#include "base/parallel_teams.h"
+#include "base/pool.h"
 #include "base/spill.h"
 #include "base/urgent_work.h"
 
 namespace tidecp {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr int kBackgroundNice = 5;
+
+// Waking a helper can cost 0.1 ms of processor time. See journal/threads-of-a-refresh.md.
+constexpr std::chrono::microseconds kWorthHelp{1500};
 
 std::atomic<int> threads = 1;
 std::atomic<bool> hurried = true;
 thread_local bool in_background = false;
-thread_local bool in_loop = false;
 thread_local UrgentWork::Flag urgent;
 
 // The clocks of the background threads that are alive, and the time of those that have ended.
@@ -62,64 +69,93 @@ class BackgroundClock {
 
 void count_as_background() { thread_local const BackgroundClock clock; }
 
+// Whose work a loop is.
+struct Origin {
+  UrgentWork::Flag urgent;
+  bool is_background;
+};
+
 // Helpers that start after the last item was taken find nothing to do, so only `Loop` itself has
 // to outlive the call.
 struct Loop {
-  Loop(size_t items, absl::FunctionRef<void(size_t, int)> body) : items(items), body(body) {}
-
-  void work(int slot) {
-    in_loop = true;
-    for (size_t item = next++; item < items; item = next++) {
-      try {
-        spill::trim();
-        body(item, slot);
-      } catch (...) {
-        std::call_once(failed, [this] { failure = std::current_exception(); });
-        // Each of the others might wait as long to fail, as when a file cannot be fetched.
-        done += items - std::min(next.exchange(items), items);
-      }
-      if (++done == items) done.notify_one();
-    }
-    in_loop = false;
-  }
-
   const size_t items;
   const absl::FunctionRef<void(size_t, int)> body;
+  const int slots;
+  const int threads_each;  // For the loops that the body starts.
+  const Origin origin;
+  const Cores cores;  // Each slot has a part of them.
+  Pool& pool;
+  const Clock::time_point start = Clock::now();
+  std::atomic<int> called = 1;  // The slots that have been given out.
   std::atomic<size_t> next = 0;
   std::atomic<size_t> done = 0;
   std::once_flag failed;
   std::exception_ptr failure;
 };
 
-enum class Helpers : uint8_t { kForeground, kUrgent, kBackground, kIdle };
+// The innermost loop at which this thread works.
+thread_local struct Place {
+  const Loop* loop = nullptr;
+  int slot = 0;
+} place;
+
+void work(const std::shared_ptr<Loop>& loop, int slot);
+
+// Wakes one more helper, unless at its pace so far the loop will soon end.
+void call_helper(const std::shared_ptr<Loop>& loop) {
+  if (loop->called >= loop->slots) return;
+  const size_t left = loop->items - std::min<size_t>(loop->next, loop->items);
+  if (left == 0 || (Clock::now() - loop->start) * left < kWorthHelp * loop->done.load()) return;
+  if (const int slot = loop->called++; slot < loop->slots)
+    loop->pool.run(loop->cores.part(slot, loop->slots), [loop, slot] { work(loop, slot); });
+}
+
+void work(const std::shared_ptr<Loop>& loop, int slot) {
+  const Place outer = std::exchange(place, {loop.get(), slot});
+  const size_t items = loop->items;
+  int calls = slot == 0 ? 1 : 2;  // So helpers wake each other along a tree.
+  for (size_t item = loop->next++; item < items; item = loop->next++, calls = 1) {
+    try {
+      while (calls-- > 0) call_helper(loop);
+      spill::trim();
+      loop->body(item, slot);
+    } catch (...) {
+      std::call_once(loop->failed, [&] { loop->failure = std::current_exception(); });
+      // Each of the others might wait as long to fail, as when a file cannot be fetched.
+      loop->done += items - std::min(loop->next.exchange(items), items);
+    }
+    if (++loop->done == items) loop->done.notify_one();
+  }
+  place = outer;
+}
 
 // Any other thread that wakes takes the processor from this one at once, which no niceness ensures.
 // It must hold no lock that they need, so this is not for a task's own thread.
 void enter_idle_class() {
-  if (in_background) return;
   enter_background();
   const sched_param none{};
   sched_setscheduler(0, SCHED_IDLE, &none);
 }
 
-// A thread cannot take back its priority, so each kind has a pool of its own. Waking a thread costs
-// tens of microseconds, so each helper calls the next two only if it finds items left.
-template <Helpers kKind>
-void add_helper(const std::shared_ptr<Loop>& loop, int slots, int slot = 1) {
-  static auto* pool = new boost::asio::thread_pool(threads - 1);
-  boost::asio::post(*pool, [loop, slots, slot] {
-    if (kKind == Helpers::kUrgent) count_as_background();
-    if (kKind == Helpers::kBackground) enter_background();
-    if (kKind == Helpers::kIdle) enter_idle_class();
-    for (int next = 2 * slot; next < std::min(2 * slot + 2, slots); ++next) {
-      if (loop->next + 1 < loop->items) add_helper<kKind>(loop, slots, next);
-    }
-    loop->work(slot);
-  });
+// A thread cannot take back its priority, so each kind has a pool of its own.
+template <void (*kPrepare)()>
+Pool& pool_with() {
+  static auto* pool = new Pool(threads - 1, kPrepare);
+  return *pool;
 }
 
-void run_loop(size_t items, bool hurry, absl::FunctionRef<void(size_t, int)> body) {
-  const int slots = in_loop ? 1 : static_cast<int>(std::min<size_t>(threads, items));
+void stay_in_foreground() {}
+
+Pool& pool_for(const Origin& origin, bool hurry) {
+  if (origin.urgent && *origin.urgent) return pool_with<count_as_background>();
+  if (!origin.is_background) return pool_with<stay_in_foreground>();
+  return hurry ? pool_with<enter_background>() : pool_with<enter_idle_class>();
+}
+
+enum class Nested : uint8_t { kSerial, kShared };
+
+void run_loop(size_t items, bool hurry, Nested nested, absl::FunctionRef<void(size_t, int)> body) {
+  const int slots = static_cast<int>(std::min<size_t>(threads_at_hand(), items));
   if (slots <= 1) {
     for (size_t item = 0; item < items; ++item) {
       spill::trim();
@@ -127,17 +163,18 @@ void run_loop(size_t items, bool hurry, absl::FunctionRef<void(size_t, int)> bod
     }
     return;
   }
-  const auto loop = std::make_shared<Loop>(items, body);
-  if (urgent && *urgent) {
-    add_helper<Helpers::kUrgent>(loop, slots);
-  } else if (!in_background) {
-    add_helper<Helpers::kForeground>(loop, slots);
-  } else if (hurry) {
-    add_helper<Helpers::kBackground>(loop, slots);
-  } else {
-    add_helper<Helpers::kIdle>(loop, slots);
-  }
-  loop->work(0);
+  const Loop* const outer = place.loop;
+  const Origin origin = outer != nullptr ? outer->origin : Origin{urgent, in_background};
+  const std::shared_ptr<Loop> loop(
+      new Loop{.items = items,
+               .body = body,
+               .slots = slots,
+               .threads_each = nested == Nested::kShared ? threads_at_hand() / slots : 1,
+               .origin = origin,
+               .cores = outer != nullptr ? outer->cores.part(place.slot, outer->slots).from_here()
+                                         : Cores::allowed().from_here(),
+               .pool = pool_for(origin, hurry)});
+  work(loop, 0);
   for (size_t done = loop->done; done < items; done = loop->done) loop->done.wait(done);
   if (loop->failure) std::rethrow_exception(loop->failure);
 }
@@ -148,7 +185,7 @@ void set_thread_count(int count) { threads = std::max(count, 1); }
 
 int thread_count() { return threads; }
 
-int threads_at_hand() { return in_loop ? 1 : thread_count(); }
+int threads_at_hand() { return place.loop != nullptr ? place.loop->threads_each : thread_count(); }
 
 void enter_background() {
   if (std::exchange(in_background, true)) return;
@@ -166,11 +203,15 @@ void hurry_background(bool hurry) { hurried = hurry; }
 double background_cpu_seconds() { return BackgroundClock::total_seconds(); }
 
 void parallel_for(size_t items, absl::FunctionRef<void(size_t, int)> body) {
-  run_loop(items, hurried, body);
+  run_loop(items, hurried, Nested::kSerial, body);
+}
+
+void parallel_teams(size_t items, absl::FunctionRef<void(size_t, int)> body) {
+  run_loop(items, hurried, Nested::kShared, body);
 }
 
 void parallel_for_locking(size_t items, absl::FunctionRef<void(size_t, int)> body) {
-  run_loop(items, true, body);
+  run_loop(items, true, Nested::kSerial, body);
 }
 
 }  // namespace tidecp

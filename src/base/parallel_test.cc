@@ -7,6 +7,7 @@
 #include <latch>
 #include <thread>
 
+#include "base/parallel_teams.h"
 #include "base/urgent_work.h"
 
 namespace tidecp {
@@ -57,6 +58,48 @@ TEST(Parallel, AnUrgentLoopGetsAHelperWhileAnotherLoopHasAllOfItsKind) {
     };
     EXPECT_NE(classes(background, urgently)[1], SCHED_IDLE);
     released.count_down();
+  }
+  set_thread_count(1);
+}
+
+TEST(Parallel, TeamsDivideTheThreads) {
+  set_thread_count(7);
+  std::array<std::atomic<int>, 3> sums{};
+  parallel_teams(sums.size(), [&](size_t team, int /*slot*/) {
+    EXPECT_EQ(threads_at_hand(), 2);
+    parallel_for(100, [&](size_t item, int slot) {
+      EXPECT_LT(slot, 2);
+      EXPECT_EQ(threads_at_hand(), 1);
+      sums[team] += item;
+    });
+    EXPECT_EQ(threads_at_hand(), 2);
+  });
+  for (const std::atomic<int>& sum : sums) EXPECT_EQ(sum, 4950);
+  EXPECT_EQ(threads_at_hand(), 7);
+  set_thread_count(1);
+}
+
+TEST(Parallel, AFailureInATeamReachesTheCaller) {
+  set_thread_count(4);
+  const auto team = [](size_t /*team*/, int /*slot*/) {
+    parallel_for(10, [](size_t /*item*/, int /*slot*/) { throw std::runtime_error("no"); });
+  };
+  EXPECT_THROW(parallel_teams(2, team), std::runtime_error);
+  set_thread_count(1);
+}
+
+TEST(Parallel, AHelperIsFreeToMoveOnceItIsAwake) {
+  set_thread_count(2);
+  cpu_set_t all{};
+  sched_getaffinity(0, sizeof all, &all);
+  for (int turn = 0; turn < 20; ++turn) {
+    std::latch both(2);
+    parallel_for(2, [&](size_t /*item*/, int /*slot*/) {
+      cpu_set_t own{};
+      sched_getaffinity(0, sizeof own, &own);
+      EXPECT_TRUE(CPU_EQUAL(&own, &all));
+      both.arrive_and_wait();
+    });
   }
   set_thread_count(1);
 }
