@@ -7,7 +7,7 @@
 #include <atomic>
 #include <cmath>
 
-#include "base/parallel.h"
+#include "base/parallel_teams.h"
 #include "cp/gate.h"
 #include "cp/search/fold.h"
 #include "cp/search/lift.h"
@@ -19,8 +19,7 @@ namespace tidecp::cp {
 namespace {
 
 // Each kind of random start finds optima that the others miss, so they take turns.
-Factors random_start(Search& search, size_t number, uint64_t seed) {
-  const Als& als = search.als();
+Factors random_start(const Als& als, size_t number, uint64_t seed) {
   const Settings& settings = als.settings();
   const EffortPolicy& policy = settings.search->effort;
   const Signs both = settings.nonnegative() ? Signs::kHalfZero : Signs::kBoth;
@@ -28,18 +27,25 @@ Factors random_start(Search& search, size_t number, uint64_t seed) {
   for (int done = 0; done < policy.wild_sweeps; ++done)
     als.sweep(start, Restraint::kReadable, kOrders[number / 2 % kOrders.size()]);
   als.accelerate(start, policy.long_run, policy.settled_start);
-  // Most nonnegative starts lose a column or two, and no sweep brings those back.
-  if (!settings.nonnegative() || hadamard(start.grams).diagonal().minCoeff() > 0) return start;
-  return search.regrown(std::move(start.rows));
+  return start;
 }
 
 // The best of a few random starts meets the search's model.
 double try_starts_here(Search& search, uint64_t seed) {
   const Als& als = search.als();
+  const size_t count = als.settings().search->effort.starts_in_a_try;
   Factors best;
-  for (int i = 0; i < als.settings().search->effort.starts_in_a_try; ++i) {
-    Factors start = random_start(search, i, mix(seed) + i);
-    if (i == 0 || als.cost(start) < als.cost(best)) best = std::move(start);
+  for (size_t first = 0; first < count;) {
+    std::vector<Factors> starts(std::min<size_t>(threads_at_hand(), count - first));
+    parallel_teams(starts.size(), [&](size_t i, int /*slot*/) {
+      starts[i] = random_start(als, first + i, mix(seed) + first + i);
+    });
+    for (Factors& start : starts) {
+      // Most nonnegative starts lose a column or two, and no sweep brings those back.
+      if (als.settings().nonnegative() && !(hadamard(start.grams).diagonal().minCoeff() > 0))
+        start = search.regrown(std::move(start.rows));
+      if (first++ == 0 || als.cost(start) < als.cost(best)) best = std::move(start);
+    }
   }
   return search.try_model(std::move(best));
 }
@@ -172,7 +178,7 @@ class Plan {
     const double bytes =
         core.bytes * core.work_of(cells.pieces(), cells.label_count(), grams()[0].cols());
     const auto lanes = std::clamp<double>(als_.settings().search_bytes / bytes, 1, starts.size());
-    parallel_for(static_cast<size_t>(lanes), [&](size_t /*lane*/, int slot) {
+    parallel_teams(static_cast<size_t>(lanes), [&](size_t /*lane*/, int slot) {
       const absl::Cleanup stop_others = [&] { next = starts.size(); };
       for (size_t i = next++; i < starts.size(); i = next++) {
         if (slot == 0) pause_();

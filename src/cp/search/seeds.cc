@@ -10,8 +10,9 @@
 #include <functional>
 #include <numeric>
 
-#include "base/parallel.h"
+#include "base/parallel_teams.h"
 #include "cp/algebra.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::cp {
 namespace {
@@ -188,11 +189,13 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   };
 
   tensor::Buffer<Scores> scores(usual.size());
-  tensor::Block one{.size = 1};
-  std::ranges::transform(usual, scores.begin(), [&](const Missed& cell) {
-    for (int mode = 0; mode < modes; ++mode) one.index[mode][0] = cell.index[mode];
-    one.value[0] = std::sqrt(cell.square);
-    return score(one, 0);
+  parallel_for(tensor::divide_up(usual.size(), tensor::kBlockCells), [&](size_t b, int /*slot*/) {
+    tensor::Block block{};
+    for (const Missed& cell : tensor::slice(usual, b * tensor::kBlockCells, tensor::kBlockCells)) {
+      for (int mode = 0; mode < modes; ++mode) block.index[mode][block.size] = cell.index[mode];
+      block.value[block.size++] = std::sqrt(cell.square);
+    }
+    for (size_t i = 0; i < block.size; ++i) scores[b * tensor::kBlockCells + i] = score(block, i);
   });
   const auto last =
       scores.begin() + static_cast<size_t>(kSiftedCells / all.pieces() * scores.size());
@@ -218,8 +221,9 @@ Odds sums_along(const MissedCells& cells, const std::vector<int>& free, const Od
     uint64_t hash = cells[i].hash;
     for (const int mode : free) hash -= hash_in(mode, cells[i].index[mode]);
     places[i] = hash & (groups.size() - 1);
-    groups[places[i]] += amounts[i];
   }
+  // In a loop of its own, many of these can miss the cache at once.
+  for (size_t i = 0; i < cells.size(); ++i) groups[places[i]] += amounts[i];
   Odds sums(cells.size());
   for (size_t i = 0; i < cells.size(); ++i)
     sums[i] = groups[places[i]] - cells[i].luck * amounts[i];
@@ -406,7 +410,7 @@ Races run_races(const tensor::Cells& sample, const MissedCells& cells, size_t co
       [&] { return by_bin(sample, cells, energies); },
       [&] { return energies; }};
   Races races;
-  parallel_for(races.size(), [&](size_t i, int /*slot*/) {
+  parallel_teams(races.size(), [&](size_t i, int /*slot*/) {
     races[i] = run_race(sample, cells, odds[i](), count, kDraws[i].one_per_host, seed + i);
   });
   return races;
@@ -472,7 +476,7 @@ std::vector<Seed> draw_on_fibers(const Residual& residual, const tensor::Cells& 
   Odds unknown(cells.size());
   std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
   std::array<Race, 2> races;
-  parallel_for(races.size(), [&](size_t i, int /*slot*/) {
+  parallel_teams(races.size(), [&](size_t i, int /*slot*/) {
     const Odds odds = (i == 0 ? by_block : by_fiber)(cells, unknown, modes);
     races[i] = run_race(sifted, cells, odds, count, /*one_per_host=*/i == 0, seed + 1 - i);
   });

@@ -64,37 +64,53 @@ void parallel_in_window(size_t items, size_t window, absl::FunctionRef<void(size
   });
 }
 
-// Adds each lane's copy of the first rows to `out`.
-void add_copies(const Matrix& copies, size_t lanes, Matrix& out) {
-  constexpr size_t kChunkFloats = 8192;
-  const std::span<float> sums(out.data(), copies.rows() / lanes * out.stride());
-  parallel_for(divide_up(sums.size(), kChunkFloats), [&](size_t chunk, int /*slot*/) {
-    const std::span<float> part = slice(sums, chunk * kChunkFloats, kChunkFloats);
-    for (size_t lane = 0; lane < lanes; ++lane) {
-      const float* own = copies.data() + lane * sums.size() + chunk * kChunkFloats;
-      for (size_t i = 0; i < part.size(); ++i) part[i] += own[i];
-    }
-  });
-}
+// Each lane's copy of the first rows. A lane clears its own, which so comes into its cache.
+class Copies {
+ public:
+  Copies(size_t lanes, size_t rows, size_t stride)
+      : rows_(rows), size_(rows * stride), floats_(lanes * size_) {}
+
+  size_t rows() const { return rows_; }
+  float* of(size_t lane) { return floats_.data() + lane * size_; }
+  void clear(size_t lane) { std::fill_n(of(lane), size_, 0.0F); }
+
+  void add_to(Matrix& out) const {
+    constexpr size_t kChunkFloats = 8192;
+    const std::span<float> sums(out.data(), size_);
+    parallel_for(divide_up(size_, kChunkFloats), [&](size_t chunk, int /*slot*/) {
+      const std::span<float> part = slice(sums, chunk * kChunkFloats, kChunkFloats);
+      for (size_t first = chunk * kChunkFloats; first < floats_.size(); first += size_) {
+        const float* own = floats_.data() + first;
+        for (size_t i = 0; i < part.size(); ++i) part[i] += own[i];
+      }
+    });
+  }
+
+ private:
+  size_t rows_;
+  size_t size_;
+  Buffer<float> floats_;
+};
 
 void add_to_whole_copies(std::span<const Stretch> stretches, BlockSource read, size_t lanes,
-                         const Operands& factors, int mode, Matrix& copies) {
+                         const Operands& factors, int mode, Copies& copies) {
   const Wave wave = deal(stretches, lanes, ~size_t{0}).front();
   parallel_for(lanes, [&](size_t lane, int /*slot*/) {
-    Adder adder(factors, mode, copies.row(lane * copies.rows() / lanes).data());
+    copies.clear(lane);
+    Adder adder(factors, mode, copies.of(lane));
     read(wave[lane], [&](const Block& block) { adder.add(block); });
     adder.finish();
   });
 }
 
 void add_or_post(std::span<const Stretch> stretches, BlockSource read, size_t lanes,
-                 const Operands& factors, int mode, Matrix& copies, Matrix& out) {
-  const size_t own_rows = copies.rows() / lanes;
+                 const Operands& factors, int mode, Copies& copies, Matrix& out) {
+  const size_t own_rows = copies.rows();
   const size_t tasks = 2 * lanes;  // The lanes, and then as many owners.
   std::vector<Adder> adders;
   adders.reserve(tasks);
   for (size_t i = 0; i < tasks; ++i)
-    adders.emplace_back(factors, mode, i < lanes ? copies.row(i * own_rows).data() : out.data());
+    adders.emplace_back(factors, mode, i < lanes ? copies.of(i) : out.data());
 
   const std::vector<Wave> waves = deal(stretches, lanes, kWavePiecesPerLane);
   std::vector<Post> posts;
@@ -103,6 +119,7 @@ void add_or_post(std::span<const Stretch> stretches, BlockSource read, size_t la
   const auto send = [&](size_t wave, size_t lane) {
     Post& post = posts[wave % posts.size()];
     post.forget(lane);
+    if (wave == 0) copies.clear(lane);
     read(waves[wave][lane], [&](Block& block) {
       if (const Marks later = cells_from(block, mode, own_rows); !later.empty()) {
         post.send(lane, block, later);
@@ -148,13 +165,13 @@ void add_in_lanes(std::span<const Stretch> stretches, BlockSource read, size_t t
     rows_each = copies_all ? out.rows() : rows_for(lanes);
   }
   if (lanes == 1) return add_all(stretches, read, factors, mode, out);
-  Matrix copies(lanes * std::min(out.rows(), rows_each), out.cols());
+  Copies copies(lanes, std::min(out.rows(), rows_each), out.stride());
   if (out.rows() <= rows_each) {
     add_to_whole_copies(stretches, read, lanes, factors, mode, copies);
   } else {
     add_or_post(stretches, read, lanes, factors, mode, copies, out);
   }
-  add_copies(copies, lanes, out);
+  copies.add_to(out);
 }
 
 }  // namespace tidecp::tensor
