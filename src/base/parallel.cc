@@ -9,6 +9,7 @@
 #include <exception>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -24,8 +25,17 @@ using Clock = std::chrono::steady_clock;
 
 constexpr int kBackgroundNice = 5;
 
-// Waking a helper can cost 0.1 ms of processor time. See journal/threads-of-a-refresh.md.
-constexpr std::chrono::microseconds kWorthHelp{1500};
+// How readily a loop calls helpers. Each costs a wake and starts with cold caches, so a loop on 32
+// threads takes far more processor time than on 4. See journal/threads-of-a-refresh.md.
+struct Haste {
+  std::chrono::microseconds work_each;  // The least that is worth a thread.
+  int unmeasured_threads;               // The most before any item has been timed.
+  bool spreads;                         // Else the kernel chooses where helpers wake.
+};
+int knob(const char* name, int usual) { return getenv(name) ? atoi(getenv(name)) : usual; }
+const Haste kUrgentHaste{std::chrono::microseconds(knob("U", 1000)), knob("UB", 1000), true};
+const Haste kForegroundHaste{std::chrono::microseconds(knob("F", 2000)), knob("FB", 4), knob("FS", 0) != 0};
+const Haste kBackgroundHaste{std::chrono::microseconds(knob("G", 20000)), knob("GB", 4), knob("GS", 0) != 0};
 
 std::atomic<int> threads = 1;
 std::atomic<bool> hurried = true;
@@ -73,6 +83,12 @@ void count_as_background() { thread_local const BackgroundClock clock; }
 struct Origin {
   UrgentWork::Flag urgent;
   bool is_background;
+
+  bool is_urgent() const { return urgent && *urgent; }
+  const Haste& haste() const {
+    if (is_urgent()) return kUrgentHaste;
+    return is_background ? kBackgroundHaste : kForegroundHaste;
+  }
 };
 
 // Helpers that start after the last item was taken find nothing to do, so only `Loop` itself has
@@ -85,7 +101,6 @@ struct Loop {
   const Origin origin;
   const Cores cores;  // Each slot has a part of them.
   Pool& pool;
-  const Clock::time_point start = Clock::now();
   std::atomic<int> called = 1;  // The slots that have been given out.
   std::atomic<size_t> next = 0;
   std::atomic<size_t> done = 0;
@@ -101,22 +116,30 @@ thread_local struct Place {
 
 void work(const std::shared_ptr<Loop>& loop, int slot);
 
-// Wakes one more helper, unless at its pace so far the loop will soon end.
-void call_helper(const std::shared_ptr<Loop>& loop) {
+// Wakes up to `calls` more helpers, by the time that this thread has taken for its `timed` items.
+void call_helpers(const std::shared_ptr<Loop>& loop, int calls, Clock::time_point start,
+                  size_t timed) {
   if (loop->called >= loop->slots) return;
+  const Haste& haste = loop->origin.haste();
   const size_t left = loop->items - std::min<size_t>(loop->next, loop->items);
-  if (left == 0 || (Clock::now() - loop->start) * left < kWorthHelp * loop->done.load()) return;
-  if (const int slot = loop->called++; slot < loop->slots)
-    loop->pool.run(loop->cores.part(slot, loop->slots), [loop, slot] { work(loop, slot); });
+  const int64_t wanted = timed == 0 ? haste.unmeasured_threads
+                                    : (Clock::now() - start) / timed * left / haste.work_each;
+  for (calls = std::min<size_t>(calls, left); calls > 0 && loop->called < wanted; --calls) {
+    const int slot = loop->called++;
+    if (slot >= loop->slots) return;
+    loop->pool.run(haste.spreads ? std::optional(loop->cores.part(slot, loop->slots)) : std::nullopt,
+                   [loop, slot] { work(loop, slot); });
+  }
 }
 
 void work(const std::shared_ptr<Loop>& loop, int slot) {
   const Place outer = std::exchange(place, {loop.get(), slot});
   const size_t items = loop->items;
-  int calls = slot == 0 ? 1 : 2;  // So helpers wake each other along a tree.
-  for (size_t item = loop->next++; item < items; item = loop->next++, calls = 1) {
+  const Clock::time_point start = Clock::now();
+  for (size_t item = loop->next++, timed = 0; item < items; item = loop->next++, ++timed) {
     try {
-      while (calls-- > 0) call_helper(loop);
+      // Helpers wake each other along a tree. A short loop has ended before the first one wakes.
+      call_helpers(loop, slot == 0 && timed == 0 ? 1 : 2, start, timed);
       spill::trim();
       loop->body(item, slot);
     } catch (...) {
@@ -147,7 +170,7 @@ Pool& pool_with() {
 void stay_in_foreground() {}
 
 Pool& pool_for(const Origin& origin, bool hurry) {
-  if (origin.urgent && *origin.urgent) return pool_with<count_as_background>();
+  if (origin.is_urgent()) return pool_with<count_as_background>();
   if (!origin.is_background) return pool_with<stay_in_foreground>();
   return hurry ? pool_with<enter_background>() : pool_with<enter_idle_class>();
 }
