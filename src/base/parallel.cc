@@ -7,9 +7,9 @@
 #include <atomic>
 #include <chrono>
 #include <exception>
+#include <limits>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -26,16 +26,14 @@ using Clock = std::chrono::steady_clock;
 constexpr int kBackgroundNice = 5;
 
 // How readily a loop calls helpers. Each costs a wake and starts with cold caches, so a loop on 32
-// threads takes far more processor time than on 4. See journal/threads-of-a-refresh.md.
+// threads takes more processor time than on 4. See journal/threads-of-a-refresh.md.
 struct Haste {
   std::chrono::microseconds work_each;  // The least that is worth a thread.
   int unmeasured_threads;               // The most before any item has been timed.
-  bool spreads;                         // Else the kernel chooses where helpers wake.
 };
-int knob(const char* name, int usual) { return getenv(name) ? atoi(getenv(name)) : usual; }
-const Haste kUrgentHaste{std::chrono::microseconds(knob("U", 1000)), knob("UB", 1000), true};
-const Haste kForegroundHaste{std::chrono::microseconds(knob("F", 2000)), knob("FB", 4), knob("FS", 0) != 0};
-const Haste kBackgroundHaste{std::chrono::microseconds(knob("G", 20000)), knob("GB", 4), knob("GS", 0) != 0};
+constexpr Haste kUrgentHaste{std::chrono::milliseconds(1), std::numeric_limits<int>::max()};
+constexpr Haste kForegroundHaste{std::chrono::milliseconds(2), 4};
+constexpr Haste kBackgroundHaste{std::chrono::milliseconds(20), 4};
 
 std::atomic<int> threads = 1;
 std::atomic<bool> hurried = true;
@@ -127,8 +125,7 @@ void call_helpers(const std::shared_ptr<Loop>& loop, int calls, Clock::time_poin
   for (calls = std::min<size_t>(calls, left); calls > 0 && loop->called < wanted; --calls) {
     const int slot = loop->called++;
     if (slot >= loop->slots) return;
-    loop->pool.run(haste.spreads ? std::optional(loop->cores.part(slot, loop->slots)) : std::nullopt,
-                   [loop, slot] { work(loop, slot); });
+    loop->pool.run(loop->cores.part(slot, loop->slots), [loop, slot] { work(loop, slot); });
   }
 }
 

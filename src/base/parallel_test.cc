@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <array>
+#include <bit>
 #include <latch>
 #include <thread>
 
@@ -101,6 +102,18 @@ TEST(Parallel, AHelperIsFreeToMoveOnceItIsAwake) {
       both.arrive_and_wait();
     });
   }
+  set_thread_count(1);
+}
+
+TEST(Parallel, ALongLoopGetsEveryThread) {
+  constexpr int kThreads = 8;
+  set_thread_count(kThreads);
+  std::atomic<unsigned> slots = 0;
+  parallel_for(100'000, [&](size_t /*item*/, int slot) {
+    if (std::popcount(slots |= 1U << slot) < kThreads)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  });
+  EXPECT_EQ(std::popcount(slots.load()), kThreads);
   set_thread_count(1);
 }
 

@@ -15,17 +15,16 @@ Pool::Pool(int threads, void (*prepare)()) {
   }
 }
 
-void Pool::run(const std::optional<Cores>& cores, std::function<void()> job) {
+void Pool::run(const Cores& cores, std::function<void()> job) {
   std::unique_lock lock(mutex_);
   if (asleep_.empty()) return waiting_.push_back(std::move(job));
   Sleeper& sleeper = *asleep_.back();
   asleep_.pop_back();
   lock.unlock();
 
-  if (cores) cores->confine(sleeper.thread);
+  cores.confine(sleeper.thread);
   std::unique_lock its(sleeper.mutex);
   sleeper.job = std::move(job);
-  sleeper.is_confined = cores.has_value();
   its.unlock();
   sleeper.woken.notify_one();
 }
@@ -42,7 +41,7 @@ std::function<void()> Pool::next_job(Sleeper& self) {
 
   std::unique_lock own(self.mutex);
   self.woken.wait(own, [&] { return self.job != nullptr; });
-  if (self.is_confined) Cores::allowed().confine(self.thread);
+  Cores::allowed().confine(self.thread);
   return std::exchange(self.job, nullptr);
 }
 

@@ -4,7 +4,6 @@
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <optional>
 
 #include "base/cores.h"
 
@@ -18,9 +17,9 @@ class Pool {
   Pool(int threads, void (*prepare)());
   ~Pool() = delete;
 
-  // Wakes a thread, on one of the `cores` if there are any. It is then free to move. If none is
-  // asleep, the job waits its turn.
-  void run(const std::optional<Cores>& cores, std::function<void()> job);
+  // Wakes a thread on one of these cores, from which it is then free to move. If none is asleep,
+  // the job waits its turn.
+  void run(const Cores& cores, std::function<void()> job);
 
  private:
   struct Sleeper {
@@ -28,7 +27,6 @@ class Pool {
     std::mutex mutex;
     std::condition_variable woken;
     std::function<void()> job;
-    bool is_confined = false;
   };
 
   std::function<void()> next_job(Sleeper& self);
