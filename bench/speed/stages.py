@@ -20,6 +20,8 @@ from pathlib import Path
 
 HERTZ = 499
 RECORD = ("perf", "record", "-qg", "-ecpu-clock", f"-F{HERTZ}")
+LOOP = re.compile(r"Loop::work|tidecp::\(anonymous namespace\)::work$")
+HELPER = re.compile(r"add_helper|Pool::Pool")
 Stack = tuple[str, ...]  # The outermost frame comes first.
 
 # A sample belongs to the first stage that any of its frames matches.
@@ -59,8 +61,8 @@ def whole_stacks(sampled: Iterator[tuple[float, Stack]]) -> Counter[Stack]:
     starters: dict[Stack, list[tuple[float, Stack]]] = defaultdict(list)
     helpers = []
     for time, stack in sampled:
-        loop = next((i for i, frame in enumerate(stack) if "Loop::work" in frame), None)
-        if loop is not None and any("add_helper" in frame for frame in stack[:loop]):
+        loop = next((i for i, frame in enumerate(stack) if LOOP.search(frame)), None)
+        if loop is not None and any(HELPER.search(frame) for frame in stack[:loop]):
             helpers.append((time, stack[loop:]))
             continue
         stacks[stack] += 1

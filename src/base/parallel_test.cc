@@ -105,16 +105,21 @@ TEST(Parallel, AHelperIsFreeToMoveOnceItIsAwake) {
   set_thread_count(1);
 }
 
-TEST(Parallel, ALongLoopGetsEveryThread) {
-  constexpr int kThreads = 8;
-  set_thread_count(kThreads);
+int threads_of_a_long_loop(int threads) {
+  set_thread_count(threads);
   std::atomic<unsigned> slots = 0;
-  parallel_for(100'000, [&](size_t /*item*/, int slot) {
-    if (std::popcount(slots |= 1U << slot) < kThreads)
+  parallel_for(20'000, [&](size_t /*item*/, int slot) {
+    slots |= 1U << slot;
+    if (std::popcount(slots.load()) < threads)
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
   });
-  EXPECT_EQ(std::popcount(slots.load()), kThreads);
-  set_thread_count(1);
+  return std::popcount(slots.load());
+}
+
+// It needs a new process, since a pool keeps its first size.
+TEST(Parallel, ALongLoopGetsEveryThread) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(std::_Exit(threads_of_a_long_loop(8)), testing::ExitedWithCode(8), "");
 }
 
 TEST(Parallel, AFailureEndsTheLoop) {
