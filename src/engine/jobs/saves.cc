@@ -65,7 +65,7 @@ bool Saves::follow_load(const Plan& plan) {
 
 void Saves::plan(Plan& plan) {
   if (plan.rules.lacks_files()) return;
-  if (plan.rules.is_load()) load_ends_at_ = plan.now() + kLongestLull;
+  if (plan.rules.saves_ahead(plan.pace.runs_far_ahead())) load_ends_at_ = plan.now() + kLongestLull;
   if (awaits_swap()) command_.swap = Action::kStart;
   if (swap_ && swap_->done()) command_.swap = Action::kFinish;
   command_.start = take_start(plan);
@@ -74,7 +74,8 @@ void Saves::plan(Plan& plan) {
 }
 
 std::optional<SaveScope> Saves::take_start(const Plan& plan) {
-  if (!plan.rules.may_checkpoint() || plan.now() < not_before_) return std::nullopt;
+  if (!plan.rules.may_checkpoint(plan.pace.runs_far_ahead()) || plan.now() < not_before_)
+    return std::nullopt;
   // Tiles that move while they are being sealed would stay in their new host's memory.
   const bool at_rest = !plan.jobs.filling_host && is_quiet(plan);
   const bool is_idle = at_rest && plan.attempt.workers->size() <= kMostIdleSavers &&
@@ -121,10 +122,13 @@ bool Saves::before_round(const Step& step) {
   }
   if (!command_.start) return false;
   worker_.share.store.note_saved(worker_.share.through);
-  worker_.start(job_, [share = worker_.share, version = step.version - 1, scope = *command_.start](
-                          const Attempt& attempt, Team& team) mutable {
-    return save(attempt, team, std::move(share), version, scope);
-  });
+  worker_.start(job_,
+                [share = worker_.share, version = step.version - 1, scope = *command_.start,
+                 is_ahead = worker_.gate_closed()](const Attempt& attempt, Team& team) mutable {
+                  if (is_ahead && share.model.summary.accounts.trusted())
+                    share.model = cp::distrust(std::move(share.model));
+                  return save(attempt, team, std::move(share), version, scope);
+                });
   return false;
 }
 

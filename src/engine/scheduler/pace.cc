@@ -54,7 +54,8 @@ struct Policy {
   // nothing of the senders.
   int slowest_round = 4;
 
-  uint64_t most_unstored = 4;  // In full admissions.
+  uint64_t most_unstored = 4;  // These two are in full admissions.
+  uint64_t far_ahead = 2;
 };
 constexpr Policy kPolicy;
 
@@ -276,6 +277,11 @@ bool Pace::should_put_off() const {
       std::max(kPolicy.taking * (*turn_.began - backlog_->began), kPolicy.first_wait);
   return facts_.now - *turn_.began < std::min(by_cost, by_age) &&
          !(facts_.outgrew_window && growth >= kPolicy.most_growth);
+}
+
+bool Pace::runs_far_ahead() const {
+  return facts_.version > 1 && !turn_.first_held &&
+         facts_.pending - facts_.unstored > kPolicy.far_ahead * facts_.full_admission;
 }
 
 std::optional<Pace::Invitation> Pace::invitation() const {

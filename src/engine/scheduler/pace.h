@@ -59,6 +59,9 @@ class Pace {
   // Whether rounds should only store cells for now, and leave the model to a later refresh.
   bool puts_off_model() const { return turn_.put_off == PutOff::kNow; }
 
+  // Whether a version has stored several admissions, and nothing has begun to open its gate.
+  bool runs_far_ahead() const;
+
   // For a version whose gate is closed, or will be after the round that is starting.
   std::optional<Invitation> invitation() const;
 

@@ -60,9 +60,13 @@ class Precedence {
   bool is_held() const { return cells_ == Cells::kOverflowing && gate_ != Gate::kClosed; }
 
   // A checkpoint is of the latest version. But a load saves its cells ahead of that, or it would
-  // need a refresh each time that it frees the log.
-  bool may_checkpoint() const {
-    return cells_ == Cells::kWhole && (gate_ == Gate::kPublished || is_load());
+  // need a refresh each time that it frees the log. So does any version that keeps taking batches
+  // behind a closed gate, or all of them would stay in memory and in the log.
+  bool saves_ahead(bool runs_far_ahead) const {
+    return is_load() || (runs_far_ahead && is_closed() && is_between_refreshes());
+  }
+  bool may_checkpoint(bool runs_far_ahead = false) const {
+    return cells_ == Cells::kWhole && (gate_ == Gate::kPublished || saves_ahead(runs_far_ahead));
   }
 
   // Expiry takes a long refresh of its own. A short one that is due first makes room at the gate.

@@ -41,18 +41,41 @@ class BacklogAfterAStream : public Scenario {
   static constexpr int kBatchesInSecond = 8;
   static constexpr uint64_t kMostInFlight = 40;
 
-  // After a steady stream, a sender has this much of it to make up for. Returns the most batches
-  // that one version then had to wait for.
-  uint64_t most_in_a_version_when_behind_by(Duration lag) {
+  static Plan small_admissions() {
     Plan plan = calm_plan(3);
     plan.options.engine.round_entries = 30;
     plan.options.engine.refresh_rest = 10'000;
     plan.compute = 2ms;
+    return plan;
+  }
+
+  void keep_up_for_a_while(const Plan& plan) {
     found(plan);
     for (int batch = 0; batch < 40 * kBatchesInSecond; ++batch) {
       clients().flood(1);
       world().run_for(1000ms / kBatchesInSecond);
     }
+  }
+
+  // A version takes many admissions of it, though the stream's credit keeps it from being a load.
+  void save_ahead_in_a_burst() {
+    Plan plan = small_admissions();
+    plan.options.engine.least_log_bytes = 500;
+    plan.options.engine.round_entries = 10;
+    keep_up_for_a_while(plan);
+    uint64_t sent = state().batches.count;
+    ASSERT_TRUE(world().run_until(
+        [&] {
+          for (; sent < state().batches.count + 4 * kMostInFlight; ++sent) clients().flood(1);
+          return state().is_saved_ahead();
+        },
+        10s, 1ms));
+  }
+
+  // After a steady stream, a sender has this much of it to make up for. Returns the most batches
+  // that one version then had to wait for.
+  uint64_t most_in_a_version_when_behind_by(Duration lag) {
+    keep_up_for_a_while(small_admissions());
     uint64_t most = 0;
     uint64_t sent = state().batches.count;
     for (const uint64_t end = sent + lag / 1s * kBatchesInSecond;
@@ -73,6 +96,26 @@ TEST_F(BacklogAfterAStream, AMinuteOfItIsMadeUpWithVersionsAllTheWay) {
 
 TEST_F(BacklogAfterAStream, ManyMinutesOfItAreALoad) {
   EXPECT_GT(most_in_a_version_when_behind_by(6min), 2 * kMostInFlight);
+}
+
+TEST_F(BacklogAfterAStream, ThatIsNoLoadStillFreesItsLogAndSurvivesALossThen) {
+  ASSERT_NO_FATAL_FAILURE(save_ahead_in_a_burst());
+  const NodeId root = state().work.workers->front();
+  const ledger::StripeNumber admitted = state().catalog.last();
+  cluster().stop(root);
+  drive(root).wipe();
+  EXPECT_TRUE(world().run_until([&] { return state().published_through() >= admitted; }, 120s));
+  cluster().start(root);
+}
+
+TEST_F(BacklogAfterAStream, ThatWasSavedAheadAndThenPublishedSurvivesACrashOfAll) {
+  ASSERT_NO_FATAL_FAILURE(save_ahead_in_a_burst());
+  ASSERT_TRUE(world().run_until([&] { return !state().is_saved_ahead(); }, 110s, 1ms));
+  const ledger::StripeNumber admitted = state().catalog.last();
+  for (NodeId node = 0; node < 3; ++node) cluster().stop(node);
+  for (NodeId node = 0; node < 3; ++node) cluster().start(node);
+  ASSERT_TRUE(clients().finish(120s));
+  EXPECT_TRUE(world().run_until([&] { return state().published_through() >= admitted; }, 120s));
 }
 
 // Its first three batches are small, since it had only just started, and so is its last.
