@@ -114,8 +114,7 @@ void add_or_post(std::span<const Stretch> stretches, BlockSource read, size_t la
 
   const std::vector<Wave> waves = deal(stretches, lanes, kWavePiecesPerLane);
   std::vector<Post> posts;
-  while (posts.size() < std::min(2 * kLagWaves, waves.size()))
-    posts.emplace_back(lanes, mode, kWavePiecesPerLane + Stretch::kMostBlocks * kBlockCells);
+  while (posts.size() < std::min(2 * kLagWaves, waves.size())) posts.emplace_back(lanes, mode);
   const auto send = [&](size_t wave, size_t lane) {
     Post& post = posts[wave % posts.size()];
     post.forget(lane);

@@ -5,11 +5,8 @@ namespace tidecp::tensor {
 // Rows are dealt in groups, so that a processor fetching ahead takes no other lane's rows.
 constexpr uint32_t kGroupRows = 16;
 
-Post::Post(size_t lanes, int mode, size_t most_cells) : mode_(mode), senders_(lanes) {
-  for (Sender& sender : senders_) {
-    sender.open.resize(lanes);
-    sender.full.reserve(most_cells / kBlockCells);
-  }
+Post::Post(size_t lanes, int mode) : mode_(mode), senders_(lanes) {
+  for (Sender& sender : senders_) sender.open.resize(lanes);
 }
 
 void Post::send(size_t from, const Block& block, const Marks& cells) {

@@ -10,8 +10,7 @@ namespace tidecp::tensor {
 // all may take delivery at once.
 class Post {
  public:
-  // A lane sends at most `most_cells` between two calls of forget().
-  Post(size_t lanes, int mode, size_t most_cells);
+  Post(size_t lanes, int mode);
 
   void send(size_t from, const Block& block, const Marks& cells);
   void forget(size_t from);
