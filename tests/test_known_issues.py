@@ -69,6 +69,11 @@ def bench(script: str, *arguments: object) -> str:
     return subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
+def tidecp_bench(*arguments: object) -> str:
+    command = [str(TIDECP), "bench", "--nodes", "1", *map(str, arguments)]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+
 @pytest.mark.usefixtures("at_scale")
 def test_every_scan_is_listed_within_a_minute_at_a_billion_nonzeros() -> None:
     load = ("--entries", 2_900_000_000, "--nodes", 1, "--threads", 7, "--rate", 2_500_000)
@@ -97,6 +102,22 @@ def test_a_restart_of_all_nodes_takes_little_longer_for_a_day_than_for_three_hou
 def test_the_disks_never_hold_over_16_bytes_a_cell() -> None:
     text = bench("disk", TIDECP, "--entries", 360_000_000)
     assert max(map(float, re.findall(r"peak: ([\d.]+) bytes", text))) <= 16, text
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_a_load_of_billions_has_half_the_speed_of_a_small_one_at_least() -> None:
+    def rate(entries: str) -> float:
+        text = tidecp_bench("--preload", entries, "--seconds", 1)
+        return float(re.findall(r"preload .* ([\d.]+) entries/s", text)[0])
+
+    assert rate("10G") >= rate("500M") / 2
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_memory_peaks_within_a_tenth_of_0_7_0() -> None:
+    """That release had 28 bytes a nonzero, as the median of three runs on 32 quiet cores."""
+    text = tidecp_bench("--window", "100M", "--timed-hours", 4, "--threads", 32)
+    assert float(re.findall(r"^peak_memory_bytes_per_nonzero ([\d.]+)", text, re.MULTILINE)[0]) <= 1.1 * 28, text
 
 
 @pytest.mark.usefixtures("at_scale")

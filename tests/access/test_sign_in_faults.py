@@ -9,7 +9,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -167,3 +167,20 @@ def test_one_address_cannot_keep_others_from_signing_in(visitor: Visitor) -> Non
         finally:
             provider.may_go_on.set()
     assert stranger.sign_in()[0] == 200
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError)
+def test_many_addresses_cannot_keep_others_from_signing_in(visitor: Visitor) -> None:
+    provider = visitor.provider
+    provider.may_go_on.clear()
+    provider.stalled.clear()
+    strangers = [Visitor(visitor.keys, visitor.node, provider, f"127.0.0.{last}") for last in range(2, 8)]
+    tab = visitor.begin()[0]
+    with ThreadPoolExecutor(25) as pool:
+        try:
+            for stranger in strangers * 4:
+                pool.submit(stranger.post, "/sign-in/finish", **tab, code="stall")
+            eventually("the strangers' calls", lambda: len(provider.stalled) >= 16)
+            assert wait([pool.submit(visitor.sign_in)], timeout=3).done
+        finally:
+            provider.may_go_on.set()

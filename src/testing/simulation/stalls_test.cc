@@ -97,6 +97,19 @@ TEST_F(Stalls, DISABLED_ALargeBatchIsTakenBesideASecondRefresh) {
   EXPECT_FALSE(put(2, 20'000));
 }
 
+// journal/knowing-a-load.md, "The first version"
+TEST_F(Stalls, DISABLED_ALoadIsTakenBesideANewClustersFirstRefresh) {
+  trial_.emplace(calm_plan(3), false);
+  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 60s, 10ms));
+  for (const NodeId node : cluster().members())
+    cluster().machine(node).conditions().background_delay = 30s;
+  ASSERT_FALSE(put(0, 2000));
+  world().run_for(2s);
+  ASSERT_EQ(state().latest_version(), 0);
+  const std::optional<Error> error = put(1, 20'000);
+  EXPECT_FALSE(error) << error->what();
+}
+
 TEST_F(Stalls, ASlowNodeLosesItsWorkThoughItAloneHoldsABatch) {
   slow_down_the_only_holder(1000);
   cluster().machine(0).conditions().background_delay = 1h;
