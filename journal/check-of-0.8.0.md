@@ -79,3 +79,70 @@ The moments were drawn by chance, so we do not know how many kills fell between 
 - Full disks, TLS, lossy links and real power losses, but for the soak.
 - The 2% on tensors of over a few million cells, where the checks of the fit rest on samples, and against any refit but `verify`'s.
 - Whether a pattern or a score of `similar` is right.
+
+## The scripts that showed old bugs
+
+There are 305 scripts outside the repository, each of which once showed a bug with real processes. All ran on 722f9a4c, nine at a time on five cores of a busy machine, and 279 said that their promise held.
+Those include both scenes of crossing patterns, at 1.001 of a refit, and the steady feed that fell behind. None of the other 26 showed a loss or a wrong answer.
+
+A script that stops at a changed behaviour never reaches its trigger, so its failure says nothing. We gave each such script the step that the manual now asks for, kept its judgement, and ran it again.
+
+| Folder | Held | Script that did not | Reason | With that step | Test in the repository |
+|---|---|---|---|---|---|
+| `clients`, `crossing`, `files`, `fit`, `follow`, `history`, `hunting`, `wide` | 121 of 121 | | | | |
+| `access` | 8 of 9 | `known_good_changes_unseat_leader` | One batch got 503 for slow fragments, at a load of over 200 and with the machine short of threads. No leader changed | Held unchanged at a load of about 80. That is a second try | |
+| `analyst` | 14 of 15 | `monitor_stays_a_host_scan` | On purpose: a monitor stays listed with a low score | | `Held.AMonitorsFirstRoundStaysWithALowScore` |
+| `backups` | 1 of 5 | `copy_replaces_originals_backup` | A copy is a trial | Held | `test_a_copy_does_not_replace_its_originals_backup` |
+| | | `killed_restore_cannot_be_rerun` | A restore is a trial | Held | `Transfers.ARestoreThatWasKilledAfterItsUploadEndsHoweverLateItIsRunAgain` |
+| | | `restore_drops_targets_known_good` | The same | Held | `test_a_restore_keeps_both_known_good_lists` |
+| | | `unlimited_window_leaves_hours_out` | The same | Held | `test_a_cluster_with_no_retention_answers_for_a_restored_history` |
+| `cells` | 16 of 17 | `k21_small_node_refuses_for_good` | **A known issue**, `small_nodes_misjudge_memory`: it refused at 191 of 600 MB, after a peak of 281 | | |
+| `connectors` | 20 of 24 | `copy_moves_originals_bookmark` | A copy is a trial | Held | `test_a_copy_leaves_the_originals_bookmark_alone` |
+| | | `copy_takes_half_of_originals_topic` | The same | Held | `test_a_copy_and_its_original_each_read_a_whole_topic` |
+| | | `restore_leaves_two_alerts` | A restore is a trial | Held | `test_alerts_follow_the_findings_through_restarts_and_a_restore` |
+| | | `filtered_finding_never_ends` | Its two empty hours are a gap, at which expiry waits | Held with no gap | `test_a_finding_that_passes_through_a_filter_opens_and_ends` |
+| `core` | 7 of 9 | `longer_window_without_disk_stops_expiry` | It expects rows beyond a gap to delete the history | Held after `tidecp expire` | `test_a_window_with_no_disk_to_widen_still_moves_on` |
+| | | `full_cluster_expires_in_a_pause` | No verdict: a batch waited 3 s for another cause than memory while it filled the node. It did not print the cause | Held at a second try | |
+| `guards` | 10 of 11 | `batch_of_new_labels_kills_every_start` | As in 0.7.0, its batch gets 413, so the state cannot arise | | |
+| `logs` | 16 of 18 | `aws_hash_of_digits_counts_connections_again`, `hourly_folders_count_connection_each_hour` | On purpose: a connection that is open at the feed's start is unsure | Held, with exactly one row | `test_one_connection_lasts_through_the_files_of_aws` |
+| `model` | 15 of 16 | `drifting_stream_sticks_below_98` | Its generator has moved to `bench/fit` | Held, at 1.000 | |
+| `operator` | 32 of 37 | `join_to_copy_harms_original`, `joiner_of_copy_stops_original`, `replace_after_move_is_turned_away` | A copy is a trial | Held | `test_a_copy_never_calls_the_original_as_it_resumes_grows_and_is_repaired` |
+| | | `moved_restore_fails_after_removal` | The same | Held | `test_a_backup_with_a_gap_in_its_ids_is_restored_on_other_machines` |
+| | | `replace_refused_when_survivors_are_full` | As in 0.7.0, the survivors take the tiles, so the state does not arise | | |
+| `storage` | 17 of 18 | `scrub_reads_the_page_cache` | As in 0.7.0, a lone node waits for `resume` after a reboot | Held | |
+| `upgrade` | 2 of 5 | `restore_loses_a_pipes_rows` | A restore is a trial | Held | `test_a_pipe_sends_again_what_a_restore_lost` |
+| | | `restore_repeats_all_alerts_as_new` | The same | Held | `test_alerts_and_a_pipe_go_on_through_a_restore` |
+| | | `join_repeats_rows_sent_since_upgrade` | The build of 0.5.0 that it needs was not ready | Held | |
+
+## The second record
+
+A second recorder was written from the manual, again outside the repository and by a model that wrote none of the engine. It checks all the promises of the first table. It speaks TLS, and has these further checks:
+
+| Promise | The check |
+|---|---|
+| Nothing expires early | No version's window, history or `complete_from` starts later than its newest hour and the flags allow. |
+| Within 2% | NumPy's own ALS, from the version and from two random starts, on versions of under 500,000 cells. `verify` under load, with the number of sealed cells noted. |
+| Unsure rows | One row in a hundred is unsure. Digests, cells and each query's `count`, `cells` and `unsure` are exact. |
+| Findings and patterns | Each label that they name was sent in their hours, in a batch of that version. A pattern keeps its birth, and lies in the window. At the end, each planted scan is listed with exact counts. |
+| Triage | `false` becomes `new` only with the same owner and after an event of that finding. Six scanners never change their targets, and theirs must stay `false`. |
+| Networks | A name and the whole table are those of the last confirmed load, or of one in doubt. Sums by site and tag are exact. |
+| Bound tokens | Their sums are exactly those of their own hosts. No reply but `/v1/cluster` names the other site, their findings, patterns and similar hosts are their own, and a batch for another site gets 403 and is in no version. |
+| Tokens | One works until it is revoked or a resume suspends it. A revoked one is refused at once if no node was `unconfirmed`, and otherwise changes nothing after 6 s. |
+| Sensors | Each one's `entries` are those of its batches. |
+
+Its traffic has six services that are each replaced every four hours, heavy-tailed noise, late rows, and bursts with a heavy group or a flood that crosses a sweep, often in an old hour. Half of the faults hit the leader.
+
+**It found one broken promise.** A version listed patterns whose hours had all left its window, since only the next search dropped them, up to four minutes later or 15 in a load. A reply now leaves them out by the version's own window (345fd911).
+
+**Three things were wrong with the recorder.** Its racing collectors did not give `unsure=true`. It did not know that `similar` counts unsure rows under their plain port, on which the manual was silent. And nearly every `verify` ended with the next fault, so that fault now waits for a second try.
+We also guessed wrongly that hours of 500,000 cells would be sealed. On three nodes a period needs 1.5 million.
+
+| Commit | Seed | Run | Batches | Versions | Faults | Result |
+|---|---|---|---|---|---|---|
+| 722f9a4c | 9001 | 3 nodes, a stream and bursts | 498 | 26 | 3 | **Patterns outside the window**, and the racers' 400s |
+| 345fd911 | 9002 | The same, with a resume and a change of members | 1,233 | 77 | 11 | Held, but for the check of `similar` that was wrong |
+| 345fd911 | 9003 | 1.6 million cells, none sealed | 1,514 | 93 | 18 | Held |
+| 90738e14 | 9004 | 6.0 million cells, 3.7 million sealed, and 5.8 million in the history | 1,719 | 139 | 20 | Held. One `verify` ended, at 1.000 with 3.3 million sealed |
+| 90738e14 | 9005 | The upgrade from the real 0.7.0, and then kills and lost disks | 1,305 | 40 | 7 | Held |
+| 90738e14 | 9006 | 5 nodes, nonnegative | 1,726 | 44 | 11 | Held |
+| eedbb551 | 9007 | The soak on 9 nodes, 22 episodes | 10,996 | 497 | | Held. The worst of 8 refits was 0.9997 |
