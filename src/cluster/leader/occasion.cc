@@ -4,6 +4,7 @@
 #include "cluster/leader/suspicion.h"
 #include "cluster/leader/upgrade.h"
 #include "cluster/ledger/zones.h"
+#include "consensus/timing.h"
 
 namespace tidecp::leader {
 namespace {
@@ -64,6 +65,20 @@ Cause find_cause(const Roll& roll, const Choice& choice) {
   return cause == Cause::kPlanned && was_false_alarm(state, choice) ? Cause::kReturn : cause;
 }
 
+bool may_lose_more(const Roll& roll, absl::FunctionRef<Duration(NodeId)> unanswered) {
+  if (!roll.topology.is_sparse(roll.size())) return false;
+  Duration shortest_of_lost = Duration::max();
+  Duration longest_of_rest{};
+  for (const NodeId node : *roll.state.work.workers) {
+    if (roll.is_given_up(node)) {
+      shortest_of_lost = std::min(shortest_of_lost, unanswered(node));
+    } else {
+      longest_of_rest = std::max(longest_of_rest, unanswered(node));
+    }
+  }
+  return longest_of_rest + consensus::Timing(roll.size()).heartbeat > shortest_of_lost;
+}
+
 RestartCost measured_restart_cost(const Roll& roll) {
   if (!roll.topology.is_sparse(roll.size())) return {};
   std::vector<Duration> recoveries;
@@ -83,10 +98,12 @@ bool is_due(const Occasion& occasion) {
   if (occasion.has_unsure_node && !has_waited(silences * silence_limit(occasion.nodes)))
     return false;
 
-  // What was done since the cause arose must not count, or the wait would never end.
+  // A planned change thus waits for the next version. An eviction cannot, so it leaves out what was
+  // done since its cause arose.
+  const Duration at_stake = occasion.restart.unpublished_work -
+                            (occasion.cause == Cause::kEviction ? occasion.waited : 0s);
   const Duration for_work =
-      std::min(kWaitsForUnpublishedWork * (occasion.restart.unpublished_work - occasion.waited),
-               kLongestWaitForUnpublishedWork);
+      std::min(kWaitsForUnpublishedWork * at_stake, kLongestWaitForUnpublishedWork);
   const Duration forbearance = std::max(occasion.forbearance, for_work);
   switch (occasion.cause) {
     case Cause::kNone:
@@ -106,6 +123,7 @@ bool is_due(const Occasion& occasion) {
       return has_waited(report_period(occasion.nodes) *
                         (1 << std::min(occasion.fruitless_attempts, kMostDoublings)));
     case Cause::kLoss:
+      if (occasion.may_lose_more && !has_waited(roll_call_time(occasion.nodes))) return false;
       // Nodes do not start at the same instant. Without one, every tile would be dealt out anew.
       // But once they have stopped turning up, a large cluster need wait no longer than a small
       // one.

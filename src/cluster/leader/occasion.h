@@ -23,6 +23,10 @@ inline bool is_failure(Cause cause) { return cause >= Cause::kStuck; }
 
 Cause find_cause(const Roll& roll, const Choice& choice);
 
+// Whether some worker of a sparse cluster has not answered since the lost ones last did. Nodes that
+// are killed together are found one by one there, and each attempt has all nodes dial new peers.
+bool may_lose_more(const Roll& roll, absl::FunctionRef<Duration(NodeId)> unanswered);
+
 // What the workers have measured of the cost of a new attempt. It is zero unless the cluster is
 // sparse, where dialling and the network make it far more than the cells would.
 struct RestartCost {
@@ -38,6 +42,7 @@ struct Occasion {
   size_t nodes = 0;
   Duration forbearance{};
   bool has_unsure_node = false;
+  bool may_lose_more = false;
   bool is_busy = false;  // The attempt has not published yet, or is in a long refresh.
   bool misses_node_after_restart = false;  // Every worker is lost, and not all are chosen again.
   Duration rebuilding_time{};              // Of one worker's tiles.

@@ -254,8 +254,12 @@ std::optional<ledger::Record> Supervisor::next_attempt() {
     wanted_since_.reset();
     return std::nullopt;
   }
-  if (!wanted_since_) wanted_since_ = now;
+  // A sparse cluster's long wait for a planned change does not count for a graver cause.
+  const bool is_graver = cause > gravest_cause_ && rpc_.topology().is_sparse(roll_.size());
+  gravest_cause_ = wanted_since_ ? std::max(gravest_cause_, cause) : cause;
+  if (!wanted_since_ || is_graver) wanted_since_ = now;
   if (is_fruitful(state_)) fruitless_attempts_ = 0;
+  const auto unanswered = [this](NodeId node) { return ledger_.consensus().silence(node); };
   const Occasion occasion{
       .cause = cause,
       .waited = now - *wanted_since_,
@@ -263,6 +267,7 @@ std::optional<ledger::Record> Supervisor::next_attempt() {
       .nodes = roll_.size(),
       .forbearance = forbearance(state_),
       .has_unsure_node = roll_.any_member([this](NodeId node) { return roll_.is_unsure(node); }),
+      .may_lose_more = cause == Cause::kLoss && may_lose_more(roll_, unanswered),
       .is_busy = !is_fruitful(state_) || is_refreshing(state_, reports_),
       .misses_node_after_restart =
           choice_.workers.size() < state_.work.workers->size() &&

@@ -59,7 +59,8 @@ class Supervisor {
   fragments::NodeSet starved_;
   fragments::NodeSet lossy_;
   Choice choice_;
-  std::optional<Time> wanted_since_;  // When a new attempt became due.
+  std::optional<Time> wanted_since_;    // When a new attempt became due.
+  Cause gravest_cause_ = Cause::kNone;  // Since then.
   std::pair<ledger::AttemptNumber, Version> awaited_;
   Time elected_at_;
   Time newest_arrival_;  // When a node last made its first report to this leader.

@@ -163,6 +163,22 @@ TEST_F(LostNeighbours, HaveTheirRowsRebuiltOnceForAllHeirs) {
   EXPECT_EQ(cluster().marks()["some rows are lost, so a full refresh solves them again"], 0);
 }
 
+TEST_F(LostNeighbours, ThatAreKilledOneAfterAnotherCostOneAttempt) {
+  world().fabric().conditions().refusals = true;
+  std::set<uint64_t> attempts{state().work.attempt};
+  for (const NodeId node : lost_) {
+    cluster().stop(node);
+    world().run_for(10ms);
+  }
+  const auto is_published = [&] {
+    attempts.insert(state().work.attempt);
+    return state().latest()->workers->size() == kNodes - lost_.size();
+  };
+  ASSERT_TRUE(world().run_until(is_published, 60s, 1ms));
+  EXPECT_EQ(attempts.size(), 2);
+  for (const NodeId node : lost_) cluster().start(node);
+}
+
 TEST_F(LostNeighbours, HaveTheirRowsRebuiltOnceForAllReaders) {
   const Version version = state().latest_version();
   const uint64_t attempt = state().work.attempt;
