@@ -46,14 +46,23 @@ std::optional<NodeId> Asker::rebuild_elsewhere(const Location& location, const H
   std::ranges::rotate(others, std::ranges::lower_bound(others, first));
   others.resize(std::min<size_t>(others.size(), kMostRebuildersAsked));
   net::Calls<Rebuild> calls(rpc_);
+  size_t declined = 0;
   for (auto next = others.begin(); env().now() < limit;) {
     if (next != others.end()) calls.add(*next++, request);
     if (calls.outstanding() == 0) break;
     const auto answer = calls.next(std::min(limit, env().now() + turn));
-    const Rebuild::Reply holds = answer ? answer->reply.value_or(std::nullopt) : std::nullopt;
-    if (holds) return *holds ? std::optional(answer->from) : std::nullopt;
+    if (!answer || !answer->reply) continue;
+    if (const Rebuild::Reply holds = *answer->reply)
+      return *holds ? std::optional(answer->from) : std::nullopt;
+    ++declined;
   }
-  return std::nullopt;
+  // Without a verdict the rows may still be there, so the reader must not be told that they are
+  // gone.
+  if (declined < others.size())
+    throw Error(Code::kUnavailable, "node {}'s rows could not be rebuilt just now", share.owner);
+  const auto away = [&](NodeId node) { return is_away(location, node, since); };
+  return holder_.rebuild(location, share.owner, limit, away) ? std::optional(rpc_.self())
+                                                             : std::nullopt;
 }
 
 // The rows are gone only if both say so.

@@ -78,6 +78,7 @@ class Asker {
   }
 
   // If this node is not to rebuild a share, has a worker do it. Returns the one that then holds it.
+  // Throws kUnavailable if none could tell whether the share is gone.
   std::optional<NodeId> rebuild_elsewhere(const Location& location, const Holding& share,
                                           Time since, Time limit);
 

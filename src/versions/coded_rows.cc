@@ -283,8 +283,8 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
   for (std::optional<Time> asked_at; gathered.lacking() > 0;) {
     if (awaited.size() < gathered.lacking()) return std::nullopt;
     const size_t hoped_for = awaited.size() - std::ranges::count_if(awaited, is_away);
-    const bool is_hopeless = hoped_for < gathered.lacking() &&
-                             (is_sparse || (asked_at && env_.now() > *asked_at + kPoll));
+    const bool is_hopeless =
+        hoped_for < gathered.lacking() && asked_at && env_.now() > *asked_at + kPoll;
     if (is_hopeless || env_.now() >= deadline || (location.is_unwanted && location.is_unwanted())) {
       throw Error(Code::kUnavailable, "too few holders of node {}'s rows of version {} answered",
                   owner, location.version);
@@ -293,9 +293,10 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
       // The relays may be down too. But in a sparse cluster it is quicker to wait for new ones than
       // to dial every holder.
       const auto route = asked_at && !is_sparse ? net::Route::kDirect : net::Route::kByRelay;
+      const bool asks_all = !is_sparse || hoped_for < gathered.lacking();
       rpc_.router().together([&] {
         for (const NodeId node : awaited) {
-          if (!is_sparse || !is_away(node)) calls.add(node, request, route);
+          if (asks_all || !is_away(node)) calls.add(node, request, route);
         }
       });
       asked_at = env_.now();

@@ -179,6 +179,25 @@ TEST_F(LostNeighbours, ThatAreKilledOneAfterAnotherCostOneAttempt) {
   for (const NodeId node : lost_) cluster().start(node);
 }
 
+TEST_F(LostNeighbours, HaveRowsThatAreNotCalledGoneWhileNoRebuilderAnswers) {
+  constexpr net::MessageKind kRebuild = 99;
+  const Version version = state().latest_version();
+  for (const NodeId node : {lost_[0], lost_[1]}) {
+    cluster().stop(node);
+    sim::Drive::Image files = drive(node).save();
+    std::erase_if(files, [](const auto& file) { return file.first.starts_with("model-"); });
+    drive(node).restore(files);
+    cluster().start(node);
+  }
+  world().fabric().set_filter([](NodeId, NodeId, Lane, BytesView message) {
+    return wire::Reader(message).get<net::MessageKind>() != kRebuild;
+  });
+  world().run_for(3s);
+  EXPECT_FALSE(clients().read_factors(0, version));
+  EXPECT_EQ(cluster().marks()["a version's rows were gone"], 0);
+  world().fabric().set_filter(nullptr);
+}
+
 TEST_F(LostNeighbours, HaveTheirRowsRebuiltOnceForAllReaders) {
   const Version version = state().latest_version();
   const uint64_t attempt = state().work.attempt;
