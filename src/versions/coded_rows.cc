@@ -289,7 +289,9 @@ std::optional<factors::Rows> CodedRows::rebuild(const Location& location, NodeId
       throw Error(Code::kUnavailable, "too few holders of node {}'s rows of version {} answered",
                   owner, location.version);
     }
-    if (!asked_at || env_.now() > *asked_at + kResend) {
+    // With no call outstanding, those that were busy or passed over are all that is left.
+    if (asked_at && calls.outstanding() == 0) env_.sleep(kPoll);
+    if (calls.outstanding() == 0 || env_.now() > asked_at.value_or(Time()) + kResend) {
       // The relays may be down too. But in a sparse cluster it is quicker to wait for new ones than
       // to dial every holder.
       const auto route = asked_at && !is_sparse ? net::Route::kDirect : net::Route::kByRelay;
