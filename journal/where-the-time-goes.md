@@ -125,3 +125,7 @@ The same two commands, with the new seeds 930118 and 930117, on 29e4a275 and d00
 
 The median is 1.7 times 0.7.0's, against a target of 4, and seven tenths of the time is still background work. The host withheld 98 s of processor time from the last run.
 Memory is 29% above 0.7.0's by the medians. [With three threads](memory-of-a-load.md#with-patterns) it was 10 to 15%, all of it the patterns', and the rest has not been traced.
+
+## The release's question
+
+Refreshes now make few passes, and each machine makes its own batches. **How much of the full size do 48 machines load in the half hour that is left for them, how fresh is the feed there, and what do a kill, a silent leader, a zone and a restart cost?** One machine holds a hundredth of that tensor, so it cannot say whether those costs are flat.

@@ -276,6 +276,11 @@ void settle(const Als& als, Factors& model, double gained) {
     als.accelerate(model, policy.paid_sweeps << done,
                    done == 0 ? policy.settled_start : policy.settled);
     gained = before - als.cost(model);
+    if (als.layout().team().is_root()) {
+      spdlog::debug("up to {} sweeps of {} cells gained {:.2f} of the allowance",
+                    policy.paid_sweeps << done, als.nonzeros(),
+                    gained / allowance(als.fit(model), als.energy()));
+    }
   }
 }
 
