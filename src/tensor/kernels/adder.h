@@ -13,7 +13,8 @@ namespace tidecp::tensor {
 //
 // A float stops growing after 2^24 like terms. So about once in kSpillPeriod cells, the row of a
 // random cell is moved into doubles. However hot a row is, its floats then sum about that many
-// terms, and cold rows cost nothing.
+// terms, and cold rows cost nothing. Like terms round alike, so such a row may be off by a
+// hundred-millionth of itself for each of them.
 class Adder {
  public:
   Adder(const Operands& factors, int mode, float* out)
@@ -25,7 +26,7 @@ class Adder {
   void finish();
 
  private:
-  static constexpr size_t kSpillPeriod = 2048;
+  static constexpr size_t kSpillPeriod = 512;
   static constexpr size_t kNowhere = ~size_t{0};
 
   Terms& next() { return terms_[steps_ % 2]; }
