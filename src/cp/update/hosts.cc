@@ -216,7 +216,8 @@ Lag sample_sources(Context context, Model model, const tensor::Cells& all, doubl
   return solve_mode(context, layout, 0, rows, model);
 }
 
-// The layout has all cells.
+// A flush judges only the labels that it names, and rounds would go on taking any other row that
+// has grown for zeros. The layout has all cells.
 Settled::Pointer rejudged(Context context, const Layout& layout, const Model& model) {
   std::vector<Verdicts> by_size;
   for (int mode = 0; mode + 1 < layout.modes(); ++mode) {
@@ -250,6 +251,7 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     if (pass >= kHostModes && !lag.is_common(context.settings)) break;
     model = std::move(solved);
     if (mode == 0) model.upkeep.read_sources = lag.read;
+    model.upkeep.has_lagged |= lag.is_common(context.settings);
     model.upkeep.is_suspect |=
         (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
     const double most =
@@ -261,15 +263,17 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   model.upkeep.unsolved = 0;
   // A dear pass needs new evidence.
   model.upkeep.is_suspect &= is_cheap(context, model);
+  model.upkeep.has_lagged &= is_cheap(context, model);
   model.settled = rejudged(context, layout, model);
   return model;
 }
 
 }  // namespace
 
-Model rejudge(Context context, Model model, const tensor::Cells& all) {
+Model check_swept_hosts(Context context, Model model, const tensor::Cells& all) {
+  if (is_cheap(context, model)) return solve_hosts(context, std::move(model), all);
   model.settled = rejudged(context, Layout(context, all), model);
-  return model;
+  return check_hosts(context, std::move(model), all);
 }
 
 bool may_check_hosts(Context context, const Model& model) {
@@ -281,7 +285,7 @@ bool may_check_hosts(Context context, const Model& model) {
 Model check_hosts(Context context, Model model, const tensor::Cells& all) {
   const UpdatePolicy& policy = *context.settings.update;
   model.upkeep.unchecked = 0;
-  if (!owes_rows(model) && !model.upkeep.is_suspect &&
+  if (!owes_rows(model) && !model.upkeep.is_suspect && !model.upkeep.has_lagged &&
       model.upkeep.loud_drift < policy.most_loud_drift) {
     const uint64_t seed = mix(std::bit_cast<uint64_t>(model.summary.energy));
     const double apart =

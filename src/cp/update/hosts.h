@@ -13,13 +13,13 @@
 
 namespace tidecp::cp {
 
-// Brings the model's verdicts in line with the sizes of all its rows. A flush judges only the
-// labels that it names, and rounds would go on taking any other row that has grown for zeros.
-Model rejudge(Context context, Model model, const tensor::Cells& all);
-
 // Solves the hosts' rows from all cells if they are owed, or a sample calls for it, or what rounds
 // and flushes have noted in `model.upkeep`.
 Model check_hosts(Context context, Model model, const tensor::Cells& all);
+
+// The same after a full refresh, and it judges the sizes of all rows anew. A sweep leaves out the
+// faint sources, which add up in a weak destination's row, and no sample of sources shows that.
+Model check_swept_hosts(Context context, Model model, const tensor::Cells& all);
 
 // Local. Whether the changes since all cells were last read have paid for reading them again.
 bool may_check_hosts(Context context, const Model& model);
