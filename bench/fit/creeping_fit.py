@@ -21,48 +21,18 @@ import numpy as np
 
 import large_fit
 from chain_faults import body
-from large_fit import Result, block
+from large_fit import Result
 from promises.nemesis import PORTS, Cluster, eventually, kill, start
 from promises.record import Json
 from promises.refit import REFITTERS
 from promises.tensor import Indices, Tensor
 from promises.transport import Transport
 from promises.workload import FIRST_HOUR
+from support.enlarged import HOURS, block, enlarged, explained, growing_scene, tensor_of
 from support.trial import TIDECP
 
 CELLS = 2_100_000  # At the start. Small tensors get a refresh for nearly every version, and so test no check.
 BATCHES = 160
-HOURS = 6  # Before the feed, and again in it.
-
-
-def scene(seed: int) -> tuple[int, Indices, Indices]:
-    """The rank, a load, and a feed. Scans that cross grow all through it, or the services' own hosts drift."""
-    rng = np.random.default_rng(seed)
-    rank, apart, density = int(rng.choice([4, 8, 16])), rng.choice([3, 100]), rng.choice([1, 0.6])
-    drifts, is_late = seed % 2, rng.random() < 0.4
-    clients, servers = np.arange(200 // rank), np.arange(3)
-
-    def usual(hour: int) -> Indices:
-        parts = []
-        for n in range(rank):
-            moved = drifts * max(hour - HOURS + 1, 0) * (n % 3)
-            parts.append(block(apart * n + clients + moved, apart * n + servers + moved // 4, 443 + n % 2, hour, 1))
-        flows = np.hstack(parts)
-        return flows[:, rng.random(flows.shape[1]) < density]
-
-    load = np.hstack([usual(hour) for hour in range(HOURS)])
-    feed = np.hstack([usual(hour) for hour in range(HOURS, 2 * HOURS)])
-    times = feed[3] + rng.random(feed.shape[1])
-    for web in range(max(rank // 4, 2)):
-        cell = [50_000 + web, 50_000 + web, 20 + web]
-        for mode in range(3):
-            cells = int(load.shape[1] / rank * density * rng.uniform(1, 3) / 6.7 / 3) + 2
-            fiber = 10_000 + 2000 * web + 600 * mode + np.arange(cells)
-            hours = rng.choice(HOURS, 3, False) if is_late else HOURS + web % 3 + np.arange(3)
-            scan = block(*(fiber if at == mode else np.array(it) for at, it in enumerate(cell)), hours, 5)
-            feed = np.hstack([feed, scan])
-            times = np.append(times, rng.random(scan.shape[1]) * (HOURS if is_late else 1) + np.maximum(scan[3], HOURS))
-    return rank, load, feed[:, np.argsort(times)]
 
 
 def tangled_scene(seed: int) -> tuple[int, Indices, Indices]:
@@ -106,21 +76,50 @@ def drifting_scene(seed: int) -> tuple[int, Indices, Indices]:
     return rank, load, feed[:, feed[2] == 443]
 
 
-SCENES = {"growing": scene, "tangled": tangled_scene, "calm": calm_scene, "drifting": drifting_scene}
+def holed_scene(seed: int) -> tuple[int, Indices, Indices]:
+    """Two large services with random holes, which all components share, and many small ones with late rows."""
+    rng = np.random.default_rng(seed)
+    rank, density, clients, servers = 32, rng.choice([0.9, 0.8, 0.6]), rng.choice([30, 60]), rng.choice([4, 8])
+    sizes = rng.integers(1, 4, (rank + rng.choice([-4, 0, 8]), 2))
+    apart = rng.choice([10, 2])
+
+    def usual(hour: int) -> Indices:
+        parts = [block(1000 * n + np.arange(clients), 100 * n + np.arange(servers), 443, hour, 3) for n in range(2)]
+        for n, size in enumerate(sizes):
+            sources, destinations = (apart * n + np.arange(it) for it in size)
+            parts.append(block(5000 + sources, 500 + destinations, 443 + n % 3, hour, 1))
+        flows = np.hstack(parts)
+        return flows[:, rng.random(flows.shape[1]) < density]
+
+    load = np.hstack([usual(hour) for hour in range(HOURS)])
+    feed = np.hstack([usual(hour) for hour in range(HOURS, 2 * HOURS)])
+    late = (load[0] >= 5000) & (rng.random(load.shape[1]) < 0.4)
+    times = np.append(feed[3] + rng.random(feed.shape[1]), HOURS * (1 + rng.random(late.sum())))
+    return rank, load[:, ~late], np.hstack([feed, load[:, late]])[:, np.argsort(times)]
+
+
+SCENES = {
+    "growing": growing_scene,
+    "tangled": tangled_scene,
+    "calm": calm_scene,
+    "drifting": drifting_scene,
+    "holed": holed_scene,
+}
 
 
 def play(options: argparse.Namespace, seed: int) -> list[Result]:
     rank, load, feed = SCENES[options.scenes](seed)
+    rank = options.rank or rank
     times = math.ceil(math.sqrt(options.cells / load.shape[1]))
     batches = [*np.array_split(load, 8, axis=1), *np.array_split(feed, min(BATCHES, feed.shape[1]), axis=1)]
     flags = ["--rank", rank, "--threads", 1, "--factors", options.factors, "--freshness-seconds", 0.2]
-    flags += ["--log-level", "debug"]
+    flags += ["--values", options.values, "--log-level", "debug"]
     ports = range(options.port, options.port + 200, PORTS.step) if options.port else PORTS
     seen: dict[int, tuple[Json, float]] = {}  # By the batches covered: the first version, and what it explains.
     done, web = threading.Event(), Transport(timeout=30)
 
     def tensor(covered: int) -> Tensor:
-        return large_fit.tensor_of(np.hstack(batches[:covered]), "log1p")
+        return tensor_of(np.hstack(batches[:covered]), options.values)
 
     def read(cluster: Cluster) -> None:
         while not done.wait(0.05):
@@ -132,7 +131,7 @@ def play(options: argparse.Namespace, seed: int) -> list[Result]:
                 try:
                     seen[covered] = (
                         version,
-                        large_fit.explained(f"{url}/{version['version']}", version, tensor(covered)),
+                        explained(f"{url}/{version['version']}", version, tensor(covered)),
                     )
                 except (ValueError, OSError):
                     continue  # Its node was killed.
@@ -144,7 +143,7 @@ def play(options: argparse.Namespace, seed: int) -> list[Result]:
         cluster.up()
         threading.Thread(target=read, args=(cluster,), daemon=True).start()
         for seq, flows in enumerate(batches):
-            many = large_fit.enlarged(flows, times)
+            many = enlarged(flows, times)
             many[3] = FIRST_HOUR + 3600 * many[3]
 
             def put(seq: int = seq, sent: bytes = body(many)) -> bool:
@@ -168,8 +167,8 @@ def play(options: argparse.Namespace, seed: int) -> list[Result]:
     chosen = {*np.argsort(-rises)[:4], *np.linspace(0, len(order) - 1, 5).astype(int)[1:]}
     results = []
     for covered in sorted(order[it] for it in chosen):
-        x, (version, explained) = tensor(covered), seen[covered]
-        parts = explained / times**2, large_fit.best_refit(x, options.factors, rank)
+        x, (version, held) = tensor(covered), seen[covered]
+        parts = held / times**2, large_fit.best_refit(x, options.factors, rank)
         fit, refit = (1 - math.sqrt(max(1 - part / float(x.values @ x.values), 0)) for part in parts)
         assert version["nonzeros"] == times**2 * len(x.values)
         results.append(Result(seed, covered, version["nonzeros"], version["fit"], fit, refit))
@@ -184,6 +183,8 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", required=True)
     parser.add_argument("--factors", choices=REFITTERS, default="signed")
     parser.add_argument("--scenes", choices=SCENES, default="calm")
+    parser.add_argument("--values", choices=["log1p", "count", "binary"], default="log1p")
+    parser.add_argument("--rank", type=int, help="in place of the scene's")
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--cells", type=int, default=CELLS)
     parser.add_argument("--pause", type=float, default=0.05, help="seconds after each batch")

@@ -9,7 +9,6 @@ which neither the refits nor the version are taken to explain anything. The firs
 
 import argparse
 import functools
-import io
 import itertools
 import math
 import statistics
@@ -17,27 +16,23 @@ import sys
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
-from ipaddress import IPv4Address
 
 import numpy as np
 
 import sudden_fit
 from promises.model import FIT_TOLERANCE, PROMISED_RATIO, RANDOM_STARTS
-from promises.nemesis import eventually
-from promises.record import Json
-from promises.refit import REFITTERS, Refitter
-from promises.tensor import Factors, Indices, Tensor
+from promises.refit import REFITTERS
+from promises.tensor import Indices, Tensor
 from promises.transport import Transport
 from promises.workload import FIRST_HOUR
+from support.enlarged import block, enlarged, explained, first_version, tensor_of
 from support.local_cluster import local_cluster
 from tidecp import Client
 
 SMALL_CELLS = 2000
 EVENTS = 12
 CONTESTS = 5  # Of the seeded refit.
-COPY_BITS = 7  # Those of an address that tell a host's copies apart.
 FIRST_STRAY = 200 << 24
-LARGEST_BATCH = 900_000
 
 
 @dataclass(frozen=True)
@@ -53,10 +48,6 @@ def mixed_scene(seed: int) -> Scene:
     it = sudden_fit.Scene(seed, (SMALL_CELLS, EVENTS))
     events = [np.array([flow for batch in step.batches for flow in batch]).T for step in it.steps()]
     return Scene(it.rank, it.values, it.nodes, it.flags, events)
-
-
-def block(*labels: int | Indices) -> Indices:
-    return np.array([grid.ravel() for grid in np.meshgrid(*map(np.atleast_1d, labels), indexing="ij")])
 
 
 def tied_scene(seed: int) -> Scene:
@@ -126,52 +117,6 @@ def crossing_scene(seed: int) -> Scene:
 
 def scene_of(seed: int) -> Scene:
     return (tied_scene if seed % 3 == 0 else crossing_scene if seed % 6 == 5 else mixed_scene)(seed)
-
-
-def tensor_of(flows: Indices, values: str) -> Tensor:
-    cells, of_flow = np.unique(flows[:4], axis=1, return_inverse=True)
-    sums = np.bincount(of_flow, flows[4])
-    labels, index = zip(*(np.unique(mode, return_inverse=True) for mode in cells), strict=True)
-    transformed = {"log1p": np.log1p(sums), "count": sums, "binary": np.sign(sums)}[values]
-    return Tensor([list(map(str, mode)) for mode in labels], list(index), transformed)
-
-
-def enlarged(flows: Indices, times: int) -> Indices:
-    many = np.repeat(flows, times**2, axis=1)
-    many[:2] = (many[:2] << COPY_BITS) + np.tile(block(np.arange(times), np.arange(times)), flows.shape[1])
-    return many
-
-
-def first_version(client: Client, url: str, flows: Indices) -> str:
-    """Sends the flows, and returns the URL of the first version that covers them."""
-    for first in range(0, flows.shape[1], LARGEST_BATCH):
-        src, dst, port, hour, count = flows[:, first : first + LARGEST_BATCH]
-        columns = {"src": src, "dst": dst, "port": port, "ts": FIRST_HOUR + 3600 * hour, "count": count}
-        version = f"{url}/v1/versions/{client.send('p', client.next_seq('p'), columns).version}"
-    eventually(version, lambda: Transport().get(version).status == 200, patience=900)
-    return version
-
-
-def explained(version: str, document: Json, x: Tensor) -> float:
-    """2 <X, M> - |M|^2, for the large tensor of which `x` is the small one."""
-    weights = np.array([component["weight"] for component in document["components"]])
-    overlap = np.outer(weights, weights)
-    summed: Factors = []
-    for mode, labels in zip(("src", "dst", "port", "hour"), x.labels, strict=True):
-        names, array = (Transport(timeout=60).get(f"{version}/factors/{mode}?format={it}") for it in ("labels", "npy"))
-        rows = np.load(io.BytesIO(array.body)).astype(np.float64)
-        overlap *= rows.T @ rows
-        places = {int(label): place for place, label in enumerate(labels)}
-        of_row = [places.get(small_label(mode, name), len(labels)) for name in names.text.split()]
-        summed.append(np.array([np.bincount(of_row, column, len(labels)) for column in rows.T]))
-    summed[0] *= weights[:, None]
-    return float(2 * x.values @ Refitter(x).predict(summed) - overlap.sum())
-
-
-def small_label(mode: str, name: str) -> int:
-    if mode in ("src", "dst"):
-        return int(IPv4Address(name)) >> COPY_BITS
-    return int(name) if mode == "port" else (int(name) - FIRST_HOUR) // 3600
 
 
 @dataclass(frozen=True)

@@ -35,12 +35,14 @@ struct EffortPolicy {
   MovePolicy repeated_folds{0, 1, 100, 1, 1};
   MovePolicy twins{0, 4, 100, 2, 6};
   MovePolicy rides{0, 2, 200, 1, 2};
+  MovePolicy recruits{1, 0, 100, 2, 4};
   MovePolicy starts{0, 2, 400, 1, 8};
-  double least_cells = 2;   // A pattern with less energy than so many usual cells is a stray.
-  double rugged_bonus = 4;  // A rugged model earns tries so many times as fast.
-  double load_bonus = 8;    // The free work is so many times more if the tensor is all new.
-  int most_wins = 10;       // Of one kind of contest.
-  size_t winners_met = 4;   // Of tries that ran side by side.
+  double least_cells = 2;        // A pattern with less energy than so many usual cells is a stray.
+  double rugged_bonus = 4;       // A rugged model earns tries so many times as fast.
+  double load_bonus = 8;         // The free work is so many times more if the tensor is all new.
+  int most_wins = 10;            // Of one kind of contest.
+  size_t winners_met = 4;        // Of tries that ran side by side.
+  int rank_of_one_recruit = 16;  // Below it there are more.
 
   // Random starts run on a core of this size, as in CoreSize. Their first sweeps are too wild for
   // momentum.

@@ -243,6 +243,9 @@ class Checker {
                       .swept = watch_.figures.swept,
                       .pace = watch_.figures.pace};
     if (found.unlisted) watch_.unlisted = found.unlisted;
+    // No scout shows a gain for which many components must move together.
+    const double changed = std::max(debt().changed_since_sweep(), summary_.accounts.sweep_after);
+    if (changed > 0) watch_.figures.pace = std::max(watch_.figures.pace, found.unsettled / changed);
 
     Summary measured = summary_;
     const double error = hadamard(unflattened(summary_.grams, summary_.ids.size())).sum() +

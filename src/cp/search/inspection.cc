@@ -7,6 +7,7 @@
 #include "cp/gate.h"
 #include "cp/search/fold.h"
 #include "cp/search/negative.h"
+#include "cp/search/plan.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
 #include "cp/search/tangle.h"
@@ -66,7 +67,15 @@ class Inspection {
     Factors model = als_.factors(rows_);
     measure(model, look);
     const std::vector<double> weakest = prices(grams_);
-    if (is_in_doubt(look.best_find, weakest)) {
+    const bool in_doubt = is_in_doubt(look.best_find, weakest);
+    if (!in_doubt && !creeps(als_, model)) return look;
+    // The first sweeps fit the core's noise.
+    double gained = 0;
+    for (int done = 0; done < policy_.core.base_sweeps; ++done) gained = als_.sweep(model);
+    const double before = als_.cost(model);
+    settle(als_, model, gained);
+    look.unsettled = before - als_.cost(model);
+    if (in_doubt) {
       const double level = level_for(weakest, lead_of_contests(std::move(model)));
       for (double& rival : look.rivals.energies) rival = std::min(rival, level);
     }
@@ -101,7 +110,6 @@ class Inspection {
   }
 
   double lead_of_contests(Factors model) const {
-    for (int done = 0; done < policy_.core.base_sweeps; ++done) als_.sweep(model);
     const double lead =
         Search(als_, std::move(model), seed_, core_.weights()).grow(/*most_idle=*/2);
     spdlog::debug("a look's contests led by {:.2f} of the allowance", lead / allowance_);

@@ -18,6 +18,7 @@ struct Look {
   Suspects rivals;
   double best_find = 0;  // A rival counts for less if a contest has shown that it gains little.
   std::optional<double> unlisted;  // Of its inventory, if it has taken one that brought no fold.
+  double unsettled = 0;            // What a model that creeps has gained by sweeps on the core.
 
   // <X - M, M>, which is zero for a model whose rows are all least-squares ones. So it has far less
   // noise in a sample than <X, M> has.

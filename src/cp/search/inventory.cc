@@ -23,6 +23,9 @@ constexpr size_t kMostChosen = 64;
 constexpr double kListedCells = 50'000;
 constexpr double kFewCells = 16;  // A pattern with no more in the sample may go unseen.
 
+// Patterns that cross may grow by this share of the gate's allowance until they are weighed again.
+constexpr double kGrowthOfGroups = 0.5;
+
 constexpr double kSameCosine = 0.7;  // Of two sketches of one pattern.
 
 // A column's *sketch* is its product with so many vectors of random signs. Sketches have about the
@@ -48,6 +51,10 @@ Small sketches_of(const tensor::Matrix& rows, std::span<const Key> keys, int mod
   });
   for (size_t part = 1; part < kParts; ++part) parts[0] += parts[part];
   return parts[0];
+}
+
+double allowance_of(const Standing& model) {
+  return allowance(fit(model.energy - hadamard(model.grams).sum(), model.energy), model.energy);
 }
 
 class Inventory {
@@ -89,7 +96,8 @@ class Inventory {
   // Scouts do not see one another, so each finds again what it found before.
   Crossings scout_groups() {
     const std::vector<Seed> seeds = seeds_of_groups();
-    return {send(seeds), has_groups_ ? least_ / 2 : 0};
+    const double room = std::min(least_ / 2, kGrowthOfGroups * allowance_of(model_));
+    return {send(seeds), has_groups_ ? least_ - room : 0};
   }
 
  private:
@@ -178,8 +186,7 @@ class Inventory {
 double least_useful(const Standing& model) {
   constexpr double kMatters = 0.15;  // Of the gate's allowance.
   const SearchPolicy& policy = *model.settings.search;
-  const double held = hadamard(model.grams).sum();
-  const double matters = kMatters * allowance(fit(model.energy - held, model.energy), model.energy);
+  const double matters = kMatters * allowance_of(model);
   const double strays = std::min(policy.least_decisive_cells * model.mean_energy,
                                  std::max(matters, policy.effort.least_cells * model.mean_energy));
   return std::max(losses(model.grams).front() / (model.grams.size() - 1), strays);

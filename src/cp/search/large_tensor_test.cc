@@ -186,7 +186,7 @@ TEST(Core, HoldsOnlyStrongRowsAndTakesInThoseThatBecomeStrong) {
     als.measure(model);
     return std::abs(inner / model.inner - 1);
   };
-  EXPECT_LT(error_of_inner(), 5e-5);  // What floats may lose in a server's row.
+  EXPECT_LT(error_of_inner(), 1e-5);
   als.solve_time(model);
   EXPECT_LT(error_of_inner(), 1e-5);
 }
@@ -255,6 +255,29 @@ TEST(Look, GivesWayToASweepOnceALateCampaignClearlyLeads) {
   }
   EXPECT_EQ(replay.costs().looks.calls, 2);
   EXPECT_NEAR(predicted(replay, {key(2'000'002), key(7), key(25), key(kHours - 1)}), 1, 0.01);
+}
+
+// All components share two services with random holes. No pattern that is left out comes near the
+// weakest of them, but together they could move to fit the new hours' holes.
+TEST(Look, SeesAGainForWhichManyComponentsMustMove) {
+  const auto hour_of = [](uint64_t hour, uint64_t first_percent, uint64_t end_percent) {
+    tensor::Entries entries(4);
+    for (uint64_t cell = 0; cell < 960; ++cell) {
+      const uint64_t draw = mix(1000 * hour + cell);
+      if (draw % 5 == 0 || draw / 5 % 100 < first_percent || draw / 5 % 100 >= end_percent)
+        continue;
+      entries.append({key(cell / 8), key(cell / 480 * 8 + cell % 8), key(443), key(hour)}, 1);
+    }
+    return entries;
+  };
+  Replay replay({.settings = {.rank = 32, .effort = 0}, .values = tensor::Values::kBinary});
+  for (uint64_t hour = 0; hour < 6; ++hour) replay.load(hour_of(hour, 0, 100));
+  refresh_now(replay);
+  for (uint64_t percent = 0; percent < 48; percent += 4) {
+    replay.ingest(hour_of(6, percent, percent + 4));
+    EXPECT_GE(replay.verify({.random_starts = 0, .contests = 0}).ratio(), 0.985) << percent;
+  }
+  EXPECT_GT(replay.costs().looks.calls, 0);
 }
 
 // An earlier look has missed an old scan, which no probe of the open bin can see.

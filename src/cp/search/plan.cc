@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <ranges>
 
 #include "base/parallel_teams.h"
 #include "cp/gate.h"
@@ -71,11 +72,17 @@ double try_starts(Search& search, uint64_t seed) {
 }
 
 // Where the challenger of a try comes from. The dearest are first, so that threads end together.
-enum class Start : uint8_t { kRide, kRandom, kTwins };
+enum class Start : uint8_t { kRide, kRandom, kRecruit, kTwins };
 
-double try_from(Start start, Search& search, uint64_t seed) {
-  if (start == Start::kRandom) return try_starts(search, seed);
-  return start == Start::kRide ? search.try_ride() : search.try_twins();
+struct Try {
+  Start start;
+  Draft draft{};  // Of recruits.
+};
+
+double make_try(const Try& it, Search& search, uint64_t seed) {
+  if (it.start == Start::kRandom) return try_starts(search, seed);
+  if (it.start == Start::kRecruit) return search.try_recruits(it.draft);
+  return it.start == Start::kRide ? search.try_ride() : search.try_twins();
 }
 
 class Plan {
@@ -169,7 +176,7 @@ class Plan {
 
   // Each try begins with the best model and sees no other, so they run side by side. The winners
   // then meet in order. Returns their starts.
-  std::vector<Start> try_all(std::span<const Start> starts) {
+  std::vector<Start> try_all(std::span<const Try> starts) {
     std::vector<std::optional<Factors>> winners(starts.size());
     std::atomic<size_t> next = 0;
     const uint64_t seed = mix(++seed_);
@@ -183,7 +190,7 @@ class Plan {
       for (size_t i = next++; i < starts.size(); i = next++) {
         if (slot == 0) pause_();
         Search own = search_.fork(seed + i);
-        if (try_from(starts[i], own, seed + i) > 0) winners[i] = std::move(own.best());
+        if (make_try(starts[i], own, seed + i) > 0) winners[i] = std::move(own.best());
       }
     });
     std::vector<size_t> order;
@@ -199,19 +206,30 @@ class Plan {
       } else if (won.size() < policy_.winners_met) {
         search_.try_model(*std::move(winners[i]));
       }
-      won.push_back(starts[i]);
+      won.push_back(starts[i].start);
     }
     note("other starts", before - als_.cost(search_.best()));
     return won;
   }
 
-  // A start that has won is tried again, and so are twins, which are cheap.
+  // At a low rank they are cheap, and each component is a large part of the fit.
+  void add_recruits(std::vector<Try>& starts) {
+    const std::vector<Draft> crossed = search_.drafts();
+    if (crossed.empty()) return;
+    const int count =
+        std::max(tries(policy_.recruits), policy_.rank_of_one_recruit / als_.settings().rank);
+    for (const Draft& draft : crossed | std::views::take(count))
+      starts.push_back({Start::kRecruit, draft});
+  }
+
+  // A start that has won is tried again, and so are recruits and twins, which are cheap.
   void leave_optimum() {
     const bool may_ride = is_signed() && is_crowded(grams());
-    std::vector<Start> starts;
-    const auto add = [&](Start start, int count) { starts.insert(starts.end(), count, start); };
+    std::vector<Try> starts;
+    const auto add = [&](Start start, int count) { starts.insert(starts.end(), count, {start}); };
     add(Start::kRide, may_ride ? tries(policy_.rides) : 0);
     add(Start::kRandom, std::min(tries(policy_.starts), affordable_starts()));
+    add_recruits(starts);
     add(Start::kTwins, tries(policy_.twins));
     if (starts.empty()) return;
     // The gate books what a model forgoes by not letting its components cancel. Only the whole gain
@@ -221,12 +239,14 @@ class Plan {
     std::optional<Factors> readable;
     if (booked > 0) readable = search_.best();
     for (int wins = 0; wins < policy_.most_wins; ++wins) {
-      starts = try_all(starts);
-      if (starts.empty()) break;
-      std::ranges::sort(starts);
-      starts.erase(std::ranges::unique(starts).begin(), starts.end());
+      const std::vector<Start> won = try_all(starts);
+      if (won.empty()) break;
+      starts.clear();
+      for (const Start start : {Start::kRide, Start::kRandom, Start::kTwins})
+        add(start, std::ranges::find(won, start) != won.end() ? 1 : 0);
       add(Start::kTwins, tries(policy_.twins));
       note("scouts", search_.grow(1));
+      add_recruits(starts);
     }
     if (readable &&
         als_.cost(*readable) - als_.cost(search_.best()) < booked + kClearWin * search_.allowance())
@@ -261,13 +281,16 @@ bool run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<vo
   return Plan(search, effort, seed, pause).run();
 }
 
-// ALS creeps where components cancel, and on raw counts.
+bool creeps(const Als& als, const Factors& model) {
+  return als.values() == tensor::Values::kCount ||
+         inflation(model.grams) > als.settings().search->effort.tangled;
+}
+
 void settle(const Als& als, Factors& model, double gained) {
   const EffortPolicy& policy = als.settings().search->effort;
-  const bool creeps =
-      als.values() == tensor::Values::kCount || inflation(model.grams) > policy.tangled;
+  const bool is_slow = creeps(als, model);
   const auto exceeds = [&](double share) {
-    return als.layout().team().agree(creeps &&
+    return als.layout().team().agree(is_slow &&
                                      gained > share * allowance(als.fit(model), als.energy()));
   };
   for (int done = 0; done < policy.most_runs; ++done) {

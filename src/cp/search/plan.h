@@ -28,7 +28,10 @@ Effort effort_for(Settings settings, const Summary& summary, double pieces);
 // Between moves it calls `pause`, on this thread, which may end it by an exception.
 bool run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause);
 
-// Sweeps a model whose last sweep has gained this much, for as long as that pays. Collective.
+// Whether ALS may go on gaining for long, as it does where components cancel, and on raw counts.
+bool creeps(const Als& als, const Factors& model);
+
+// Sweeps such a model, whose last sweep has gained this much, for as long as that pays. Collective.
 void settle(const Als& als, Factors& model, double gained);
 
 }  // namespace tidecp::cp

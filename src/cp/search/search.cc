@@ -34,6 +34,11 @@ constexpr double kTolerance = 2e-4;  // They stop once a sweep moves the fit by 
 // The share of a column's squared norm that lies outside the span of a model's, if it is new.
 constexpr double kLeastNovelty = 0.05;
 
+// Recruits start near a saddle, so they get so many sweeps unless they have come to a standstill.
+constexpr int kRecruitsSweeps = 25;
+constexpr double kStandstill = 1e-5;
+constexpr size_t kFindsForDrafts = 16;  // Of one party.
+
 constexpr int kMostContests = 60;
 constexpr double kIdleGain = 0.05;  // Of the allowance.
 
@@ -109,6 +114,10 @@ double Search::contest(Factors wide, int most_sweeps, double least_gain) {
 double Search::judge(Factors challenger, int most_sweeps, double least_gain) {
   als_.sweep(challenger);
   als_.accelerate(challenger, most_sweeps, kTolerance);
+  return adopt_if_better(std::move(challenger), least_gain);
+}
+
+double Search::adopt_if_better(Factors challenger, double least_gain) {
   const double gain = als_.cost(best_) - als_.cost(challenger);
   if (!(gain > least_gain + kNegligible * als_.energy())) return 0;
   if (gain > kIdleGain * allowance()) outdated_finds_ = finds_.size();
@@ -125,6 +134,8 @@ Scouts Search::scout(Seeds kind) {
   if (kind == Seeds::kUsual) tried_.insert(tried_.end(), seeds.begin(), seeds.end());
   Scouts scouts = send_scouts(residual(), seeds, als_.mean_energy(), party.broad);
   if (als_.settings().nonnegative()) discount_negative(scouts, 0);
+  // Later parties avoid the hosts that this one has tried.
+  if (finds_.size() == outdated_finds_) scouted_ = kept_for_drafts(scouts);
   std::ranges::copy(scouts.energies(), std::back_inserter(finds_));
   return scouts;
 }
@@ -165,6 +176,7 @@ double Search::try_folds() {
   const Standing model{als_.settings(), best_.grams, als_.energy(), als_.mean_energy()};
   const auto [scouts, unlisted] = scout_crossings(model, residual(), ++seed_);
   unlisted_ = unlisted;
+  listed_ = kept_for_drafts(scouts);
   const auto folded =
       fold(best_.grams, scouts, allowance(), Widths::up_to(kLargestFold, als_.settings()));
   if (!folded) return 0;
@@ -199,6 +211,35 @@ double Search::try_twins() {
   Factors wide = joined(base, twins);
   als_.accelerate(wide, kPartingSweeps, 0);
   return contest(std::move(wide), kSomeSweeps, clear_win());
+}
+
+std::shared_ptr<const Shards> Search::kept_for_drafts(const Scouts& scouts) const {
+  if (scouts.finds.empty() || als_.settings().nonnegative() || scouts.finds[0].energy < allowance())
+    return nullptr;
+  return std::make_shared<const Shards>(
+      times(scouts.rows, scouts.choice(std::min(scouts.finds.size(), kFindsForDrafts))));
+}
+
+Factors Search::terms_of_drafts() const {
+  Shards rows = best_.rows;
+  for (const Shards* finds : {scouted_.get(), listed_.get()}) {
+    for (size_t mode = 0; finds != nullptr && mode < rows.own.size(); ++mode)
+      rows.own[mode] = side_by_side(rows.own[mode], finds->own[mode]);
+  }
+  return als_.factors(std::move(rows));
+}
+
+std::vector<Draft> Search::drafts() const {
+  if (!scouted_ && !listed_) return {};
+  return cp::drafts(terms_of_drafts().grams, best_.width(), allowance(), seed_);
+}
+
+double Search::try_recruits(const Draft& draft) {
+  Factors challenger =
+      als_.factors(with_recruits(terms_of_drafts(), best_.width(), draft, ++seed_));
+  als_.sweep(challenger);
+  als_.accelerate(challenger, kRecruitsSweeps, kStandstill);
+  return adopt_if_better(std::move(challenger), clear_win());
 }
 
 // Components that share all columns but two can be blended in any way, and chance does so. To keep

@@ -7,6 +7,7 @@
 
 #include "cp/search/holes.h"
 #include "cp/search/inventory.h"
+#include "cp/search/recruits.h"
 #include "cp/solve/als.h"
 
 namespace tidecp::cp {
@@ -58,6 +59,11 @@ class Search {
   // Half of the components, each cut in two at random.
   double try_twins();
 
+  // Weak components, sent to where patterns cross. See recruits.h. A draft holds only until the
+  // model or its finds change.
+  std::vector<Draft> drafts() const;
+  double try_recruits(const Draft& draft);
+
   // Another model of the same rank, which is swept. It may also win as it is.
   double try_model(Factors other);
 
@@ -84,10 +90,13 @@ class Search {
   double clear_win() const;
   Shards without(std::span<const size_t> components) const;  // The best model's rows.
   Factors joined(const Shards& base, const Shards& others) const;
+  std::shared_ptr<const Shards> kept_for_drafts(const Scouts& scouts) const;
+  Factors terms_of_drafts() const;
   Factors narrowed(Factors wide) const;
   Factors with_finds(const Scouts& scouts, size_t count) const;
   double contest(Factors wide, int most_sweeps, double least_gain);
   double judge(Factors challenger, int most_sweeps, double least_gain);
+  double adopt_if_better(Factors challenger, double least_gain);
 
   const Als& als_;
   Factors best_;
@@ -97,6 +106,9 @@ class Search {
   std::vector<Seed> tried_;
   std::vector<double> finds_;
   size_t outdated_finds_ = 0;
+  // For drafts: the best finds of the first party after those, and of the last inventory.
+  std::shared_ptr<const Shards> scouted_;
+  std::shared_ptr<const Shards> listed_;
   std::optional<double> unlisted_;
 };
 
