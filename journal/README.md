@@ -39,6 +39,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [The core](core.md)
 - [A refresh in few passes](few-passes.md)
 - [The 2% in 0.8.0](the-two-percent-in-0.8.0.md)
+- [Recruits, and looks that sweep](recruits.md)
 - [Why threads did not shorten a refresh](threads-of-a-refresh.md)
 
 ## The gate and the pace

@@ -44,6 +44,8 @@ The strong destinations are few, 2,500 of a million at 63M cells. So only the pa
 
 ## Fewer sweeps for a window that slides
 
+The expiry of a whole hour of an 8-hour window by subtraction was [taken back](bugs/K8.md#back-to-the-level-of-070), and a refresh of up to 20M cells solves the hosts again.
+
 A calm refresh gained 0.00001 to 0.001 of the energy, where the allowance is 0.006. So a plain tensor from which bins expire is now swept when a third of it has been replaced, and an hour of an 8-hour window may expire by subtraction.
 That takes 35 ns for each cell of the tensor, against 300 to 400 for the full refresh at 15M cells, and the fits agreed to 0.00013.
 

@@ -339,7 +339,7 @@ Read by a model that had written none of 9382b8a7, 97d387e7 to 538b4310, and 175
 
 | Test | As strict? |
 |---|---|
-| `Core.HoldsOnlyStrongRows…` | **Five times looser, as the product is.** The inner product now comes from the destinations' sums, and is off by 2.7e-5. A plain sweep in that order is off by 1.7e-5, and one that ends with time by 7e-8, so the cause is floats and not the books. The old 1e-5 is back for a solve of time on the same rows |
+| `Core.HoldsOnlyStrongRows…` | **Five times looser, as the product is.** The inner product now comes from the destinations' sums, and is off by 2.7e-5. A plain sweep in that order is off by 1.7e-5, and one that ends with time by 7e-8, so the cause is floats and not the books. The old 1e-5 is back for a solve of time on the same rows. **Since mended:** a hot row now moves into doubles once in 512 terms and not 2,048, the error is 2.5e-7, and both bounds are 1e-5. Three pairs of `als_bench` took 5.55 to 5.67 s before and 5.57 to 5.80 s after |
 | `Expiry.TakesOneSweep…` | **It had left the default policy,** under which a tenth of the window now expires with no sweep. The fit is then off by 0.0012 and not 0.0001, nearly all of it from the round before. It now runs under both policies, and counts the sweeps, which it never did. The price in rows is under [K8](bugs/K8.md#why-it-is-still-open) |
 | `Expiry.OfASmallPart…` | Yes. Rows and fit have the same bounds, over twice as many expiries. The sweep may come after 9 bins and not 5, which is the new policy |
 | `Layout.ACoreGives…` | Yes. With no memory for a search its slabs are as small as before, which it asserts |

@@ -214,3 +214,23 @@ These are that test's streams at 36b999da, at the worst of 60 checks, in one run
 
 **The destinations are worse than the 98.2% above.** The first guess was the solve of the hosts that refreshes have lost since, and that was wrong. The run has one expiry with no sweep, of an eighth of the window, and without it the figure is back.
 Those rows are all within the second bound, so they are leaks. The manual's 2.2% of sources is the worst spike on `classic`. The 5.8% at 45M cells came before bursts were weighed, and that seed was not run again at every version.
+
+## Back to the level of 0.7.0
+
+A new seed was worse still, and the expiry was only one of three causes. These are shares within 10% on the same stream, at the worst of 60 checks, and costs in microseconds an entry. Each is one run on a busy machine, and each row adds to the one before.
+
+| `many-campaigns` | 7131: sources, destinations | Flushes, refreshes | New seed 40171 | Flushes, refreshes |
+|---|---|---|---|---|
+| As it was | 98.6%, 90.9% | 1.9, 1.5 | 99.3%, **80.5%** | 3.3, 1.3 |
+| At most 7% expires with no sweep | 98.8%, 97.9% | 2.0, 2.0 | 99.0%, 93.9% | 2.5, 1.4 |
+| A refresh of up to 20M cells ends by solving the hosts | 98.6%, 98.2% | 1.8, 2.1 | 98.0%, 96.6% | 2.1, 1.3 |
+| **Once a solve has found many rows lagging, every flush solves them until the next sweep** | **99.3%, 99.0%** | 2.5, 1.8 | **99.1%, 98.7%** | 3.7, 1.5 |
+| Not kept: such a model also stays suspect, so that flushes come sooner | 99.6%, 100% | 5.2, 2.6 | | |
+| Release 0.7.0 | 99.3%, 98.9% | 3.9, 3.5 | 98.5%, 99.0% | 4.6, 2.8 |
+
+- **The expiry** saved no sweep on these streams: each run had three full refreshes either way.
+- **The solve after a refresh** had been dropped as needless, since a sweep ends with the hosts. But a sweep leaves out the faint sources, and those add up in a weak server's row. 14 of 253 were off right after the load. So the guess above was not wrong, only hidden by the expiry.
+- **A sample of sources does not show lagging servers.** Nine servers of one service were off for several flushes. The standard stream's solves find no lag, so it does not pay for this.
+- The design that was not kept halves the patience, which holds up a fast feed. It is one line: `solve_hosts` does not clear `is_suspect`.
+
+It is still open. Seed 40171 misses 99%, and the standard stream, seed 40172, had 97.1% of its destinations at one check of 15. Above 20M cells only the first change applies.

@@ -116,7 +116,7 @@ struct CheckPolicy {
 
   // Bins with up to this share of the energy expire with no sweep, unless a component has more than
   // the second share of what it keeps in them. The fit is then in doubt by the third share of what
-  // the rows' step has gained. With 0.17 an 8-hour window saves some sweeps, but up to 9% of the
+  // the rows' step has gained. With 0.17 an 8-hour window saves some sweeps, but up to 20% of the
   // destinations' rows then lag: see journal/bugs/K8.md.
   double most_expiring = 0.07;
   double most_of_a_component = 0.5;

@@ -17,9 +17,9 @@ K8 = pytest.mark.xfail(reason="rows lag where many services come and go", raises
     ("scenario", "seed", "least_shares"),
     [
         ("classic", 78, {WITHIN_A_TENTH: 0.99}),
-        ("many-campaigns", 7131, {OR_OF_THEIR_TRAFFIC: 0.9998}),
-        ("many-campaigns", 7131, {WITHIN_A_TENTH: 0.975}),
-        pytest.param("many-campaigns", 7131, {WITHIN_A_TENTH: 0.99}, marks=K8),
+        ("many-campaigns", 7131, {WITHIN_A_TENTH: 0.99, OR_OF_THEIR_TRAFFIC: 0.9998}),
+        ("many-campaigns", 40171, {WITHIN_A_TENTH: 0.98, OR_OF_THEIR_TRAFFIC: 0.9998}),
+        pytest.param("many-campaigns", 40171, {WITHIN_A_TENTH: 0.99}, marks=K8),
     ],
 )
 def test_hosts_rows_keep_up_with_a_stream(
