@@ -143,6 +143,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Nodes that leave and return](false-alarms.md)
 - [Congestion that was taken for faults](congestion.md)
 - [Decoding once, for all readers](decoding-once.md)
+- [Losing a machine of a sparse cluster](losing-a-machine.md)
 
 ## Backups and upgrades
 

@@ -61,7 +61,7 @@ The root's work is left out of that judgement in refreshes, checks and searches 
 | Seven nodes on one core, with scans and no fault | No bar in 200 s, in 0.7.0 or now. Versions seldom waited |
 | The soak twice side by side, once with surveys as `Work::kMostlyOnRoot` | Both were too starved to get their second version in 120 s. The unchanged one barred its root before any fault, and the other did not |
 
-So surveys are the likely cause, on one pair of runs. That change is not made: no test fails without it, since the simulation gives each stretch of work the same time, and it would hide a root that is really slow for longer.
+So surveys are the likely cause, on one pair of runs. That change is not made: no test fails without it, since the simulation gives each stretch of work the same time, and it would hide a root that is really slow for longer. It was [made later](losing-a-machine.md#the-changes) all the same.
 
 ## A failure at each step of a gathering
 

@@ -39,6 +39,8 @@ The log now also says whether a member gave up or its message was lost. One sent
 
 ## What stands in the way
 
+[Later runs](losing-a-machine.md) mended the first of these, and part of the third.
+
 - **Costs are estimated by the cell.** `rebuilding_time` was about 0.4 s when a new attempt took over 40 s. Every wait that is weighed against it is too short in a large cluster. The leader could use the last recovery's measured time.
 - **The leader is a worker like any other,** and here it lay next to the root in the tree. It refused batches for its memory 5 s before the first eviction. In a sparse cluster it should hold no tiles, and no inner seat.
 - **An open election on saturated machines feeds itself.** A candidate that cannot finish its handshakes holds nobody back, so more stand. Canvasses could go by the grid's relays, whose connections exist.

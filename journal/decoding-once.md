@@ -58,6 +58,8 @@ A kill outside a load decodes little. It sent 2.4 MB for 1.3 on 65 nodes, before
 
 ## What stands in the way
 
+[Later runs](losing-a-machine.md) tried it on 1,000 nodes. They lengthened the waits for a decoder, gave it a budget, and mended the dials.
+
 - **None of this has run on separate machines, or on 1,000 nodes.** The simulation of 521 takes over 4 GB.
 - **Survivors of a load still drop their cells** once a save is ahead of the latest version, so one failure costs as much as a restart of all. To keep them takes a snapshot at the save's stripe, whose memory a load lacks.
 - **A strip is shared only among readers that come within 20 s, and before four other strips.** A lone reader of a page whose holder is down has 4 MB decoded for it, or 8 across two strips. Heirs of many sealed hours may be too far apart to share. That was not measured.
