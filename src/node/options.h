@@ -57,8 +57,6 @@ struct Options {
   std::function<void(bool)> use_large_pages = [](bool) {};
   // What is resident as far as the allocator knows.
   std::function<uint64_t()> allocator_bytes = [] { return 0; };
-  // The freed pages among them, as of the last call of that.
-  std::function<uint64_t()> freed_bytes = [] { return 0; };
   std::function<Usage()> usage = [] { return Usage(); };
 };
 

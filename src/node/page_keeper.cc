@@ -6,13 +6,9 @@ namespace tidecp::node {
 namespace {
 
 struct Policy {
-  // How long freed pages are kept, and how long near the node's peak.
+  // How long freed pages are kept, and how long just after the node has set a new peak.
   Duration page_life = 60s;
   Duration page_life_at_peak = 1s;
-
-  // Freed pages lie in pieces, so a large block takes new ones and comes on top of them. A node
-  // that has this share of its peak in freed pages therefore stays as far below that.
-  double headroom_share = 0.15;
 
   // A node keeps none while it is this near its limit, which is about what it can allocate between
   // two looks. That lasts for `thrifty_delay`, and as long an idleness starts it too.
@@ -39,13 +35,11 @@ void PageKeeper::steer(Time now, uint64_t resident_bytes) {
     near_limit_until_ = now + kPolicy.thrifty_delay;
   }
   const bool thrifty = now < near_limit_until_ || now > worked_at_ + kPolicy.thrifty_delay;
-  const bool large = !thrifty && !has_stray_pages(resident_bytes);
   const uint64_t peak = options_.usage().peak_memory_bytes;
-  const double headroom = kPolicy.headroom_share * peak;
-  const bool is_at_peak = std::exchange(peak_bytes_, peak) < peak ||
-                          (resident_bytes + headroom > peak && options_.freed_bytes() > headroom);
+  const bool is_at_peak = std::exchange(peak_bytes_, peak) < peak;
   const Duration keep = thrifty ? 0s : is_at_peak ? kPolicy.page_life_at_peak : kPolicy.page_life;
   if (std::exchange(page_life_, keep) != keep) options_.keep_freed_pages(keep);
+  const bool large = !thrifty && !has_stray_pages(resident_bytes);
   if (std::exchange(uses_large_pages_, large) != large) options_.use_large_pages(large);
 }
 

@@ -184,13 +184,6 @@ uint64_t allocator_bytes() {
   return bytes;
 }
 
-uint64_t freed_bytes() {
-  size_t pages = 0;
-  size_t size = sizeof pages;
-  mallctl("stats.arenas.0.pdirty", &pages, &size, nullptr, 0);
-  return pages * getpagesize();
-}
-
 // Everything that was acknowledged is already on disk, so a node may end at any moment. Only the
 // first SIGTERM to a node that serves is worth a hand-over.
 std::atomic<bool> may_hand_over = false;
@@ -246,7 +239,6 @@ constexpr double kWebLibraryBytes = 6e6;
   options.keep_freed_pages = keep_freed_pages;
   options.use_large_pages = use_large_pages;
   options.allocator_bytes = allocator_bytes;
-  options.freed_bytes = freed_bytes;
   options.client_memory_bytes = serve::ConnectionPolicy::share_of(options.memory_limit_bytes);
   options.control.founders = founders(flags, address);
   options.control.address = address;
