@@ -65,3 +65,50 @@ The timed load is now 5 and 10% above 0.7.0. **With the preload it is 10 and 15%
 
 - The changes that a flush has missed are still sifted at once, as are those of a refresh if rows are owed.
 - A backlog of stripes that are not yet applied stays in memory, at 15 bytes an entry.
+
+## Many threads, and a load that is not taken for one
+
+On 32 quiet cores the timed load then peaked at 32 to 34 bytes a nonzero, against 0.7.0's 26 to 28. We guessed that the threads' scratch space was the rest. It was the smaller part.
+All runs below are single ones of `bench --window 100M --nodes 1` on a busy machine, under the profiler, with the folder's size sampled twice a second.
+
+**Four threads were worse than 32.** With `--seed 551901` on four cores, 32 threads peaked at 2.9 GB, where 0.7.0 had 2.6, and four threads at 3.2 and 3.3.
+The log showed why. The pace judged that the preload had eased, at 29M entries. The next version then took 108M more in 28 s, by ordinary rounds, since a version takes batches for three times its last hold. Only a load could save ahead of its version, so nothing was sealed and no log was freed.
+
+Any version now saves ahead once it has stored two full admissions, and nothing has begun to open its gate. It saves its model as distrusted, as a load does, so a recovery meets nothing new. No decision of the pace changes.
+
+| `--seconds 1 --threads 4` | Peak memory, MB | Unsealed cells in the heap | Peak disk |
+|---|---|---|---|
+| Before | 3,331 | 980 | 2,779 |
+| After | 2,472 | 470 | 1,546 |
+
+Each save of the open bin is work that the long version had skipped. The machine was too busy to measure that.
+We did not make such a version a load again, though its rounds would be cheaper: a cold start's backlog looks the same, and would wait up to 30 s for a version.
+
+### What else was tried
+
+| Change | By itself | |
+|---|---|---|
+| An MTTKRP's posts grow to what they carry, and reserve nothing | Their most was 257 MB on 32 threads, and 457 in 0.7.0. Now it is 166 and 177 | Kept |
+| A walk leaves large young runs unmerged | Its copy still reached 396 MB, against 411. We think that a backlog's runs are too small for that rule | Dropped |
+| Freed pages go back after 1 s while they are 15% of the peak and the node is within 15% of it | See below | Committed as "Try keeping freed pages from carrying a node past its peak", and undone |
+
+At each new peak, 300 to 900 MB were freed pages, too scattered for the large block that had just been asked for. These are four pairs of `--window 50M --timed-hours 3 --rate 400k --threads 16`, each side by side on four cores:
+
+| | Peak, MB | System time, s | User time, s |
+|---|---|---|---|
+| As it is | 2,104, 2,361, 1,939, 1,761 | 19, 22, 24, 22 | 163, 170, 193, 181 |
+| With that rule | 1,843, 1,550, 1,855, 1,803 | 24, 25, 25, 26 | 185, 188, 169, 186 |
+
+The peak fell by a seventh on average, but by nothing in two pairs, and the system time rose in all four. Processor time is the scarcer of the two, and a node near its limit keeps no freed pages in any case.
+
+### Where that leaves 32 cores
+
+With `--timed-hours 4 --seed 662310` on 32 cores at a load of 60 to 100, and the two changes that were kept:
+
+| | Timed peak, bytes a nonzero | Disk in the timed load | Disk at any time, MB |
+|---|---|---|---|
+| 0.7.0, which fell a minute behind | 37.0 | 17.2 | 1,801 |
+| Now | 32.5 | 16.6 | 1,764 |
+
+So a busy machine cannot compare the releases' memory, and **the tenth was not shown to be met.** The disks are alike.
+The ten largest heaps of a later run's timed load had 2,320 MB. The patterns had 460 of those, which is about the gap to 0.7.0. Young cells had 480, the retained versions' rows 500, and no scratch space had more than 85.

@@ -5,7 +5,6 @@ Some rest on a race, so one may pass now and then. A fix replaces its script wit
 
 import itertools
 import os
-import random
 import re
 import signal
 import subprocess
@@ -18,7 +17,6 @@ import pytest
 
 from promises.cap import MIB, peak_bytes, resident_bytes
 from promises.nemesis import Cluster
-from promises.workload import FIRST_HOUR, HEADER, host
 from support.api import ask
 from support.failures import settled
 from support.trial import ROOT, TIDECP, StartCluster, tidecp
@@ -162,15 +160,3 @@ def test_no_restart_lets_a_full_node_take_more(start_cluster: StartCluster) -> N
         before = cells_when_full(cluster)
         cluster.up()
         assert cells_when_full(cluster) <= 1.05 * before
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_small_nodes_stay_within_their_limit_under_flows_with_no_pattern(start_cluster: StartCluster) -> None:
-    cluster, draw = start_cluster(3, "--memory-limit-mb", 300, rank=32), random.Random(1).randrange
-
-    def body() -> str:
-        lines = (f"{host(draw(180_000))},{host(draw(180_000))},{draw(1000)},{FIRST_HOUR},1" for _ in range(400_000))
-        return "\n".join([HEADER, *lines, ""])
-
-    fill(cluster, iter(body, None))
-    assert max(map(peak_bytes, cluster.nodes)) <= 300 * MIB

@@ -27,3 +27,5 @@ We rejected on paper letting every inventory stand until probes have found some 
 Acknowledgements [no longer wait for a refresh](ack_waits_for_refresh.md), so the script now times each batch to its version.
 
 Since [probes go on beside a look](../probes-beside-looks.md), a version waits for an inventory only if a probe has failed: 1 to 4 of 70, against 18 or 19.
+
+**Run again before 0.8.0,** three times on a busy machine. One run passed. In the others 4 and 2 of 70 versions took over a second, and the slowest 1.8 and 1.3 s.

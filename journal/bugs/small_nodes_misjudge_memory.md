@@ -8,3 +8,6 @@ Open. Found by a model measuring 0.6.0. A node of 300 MB can pass its limit by 6
 - **Test.** The two with `small_node` in their names, in `tests/test_known_issues.py`, with `--issues-at-scale`.
 
 **Run again for 0.8.0,** once: the lone node was full at 1.76M cells with 222 MB resident, after a peak of 399.
+
+With [less of its program resident](../margin-of-small-nodes.md), it was full at 1.95M cells with 159 MB, after a peak of 458.
+The test of three nodes passed without filling them: it stopped at 1.6M cells and 134 MB, when they asked for smaller batches. It now sends those, as `test_flows_with_no_pattern_until_it_is_full`.

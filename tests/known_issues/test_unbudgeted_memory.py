@@ -4,11 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from promises.cap import MIB, peak_bytes
-from support.api import put
-from support.failures import settled
 from support.ingest import send_logs
-from support.model import patternless
 from support.trial import StartCluster
 
 pytestmark = pytest.mark.xfail(reason="a known issue")
@@ -25,14 +21,3 @@ def test_new_cursors_cost_the_same_however_many_are_kept(start_cluster: StartClu
 
     totals = [written_after(first) for first in range(0, 6 * step, step)]
     assert totals[-1] - totals[-2] < 2 * totals[0]
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_flows_with_no_pattern_keep_within_the_memory_limit(start_cluster: StartCluster) -> None:
-    """memory_outside_the_budgets"""
-    cluster = start_cluster(1, "--memory-limit-mb", 100, rank=32)
-    for seq in range(100):
-        if put(cluster, f"fill/{seq}", patternless(seq, 100_000, hosts=20_000)).status != 200:
-            break
-        settled(cluster)
-    assert peak_bytes(cluster.nodes[0]) / MIB <= 100

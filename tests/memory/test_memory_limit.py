@@ -1,5 +1,6 @@
 """Whatever work a node does, its resident size keeps within its memory limit."""
 
+import itertools
 import random
 from pathlib import Path
 
@@ -8,9 +9,10 @@ import pytest
 from promises.cap import MIB, peak_bytes
 from promises.nemesis import Cluster, eventually, kill, start
 from promises.workload import FIRST_HOUR, host
-from support.api import ask, latest
+from support.api import ask, latest, put
 from support.failures import settled
 from support.history import restart
+from support.model import patternless
 from support.storage import admit, store, strangers
 from support.trial import TAKE_OVER, StartCluster, run, tidecp
 
@@ -91,3 +93,20 @@ def test_a_restore_into_too_small_a_node(start_cluster: StartCluster, tmp_path: 
     target = start_cluster(1, "--memory-limit-mb", 500, rank=64)
     tidecp("restore", *TAKE_OVER, "--url", target.urls[0], tmp_path / "backup")
     assert peak_bytes(target.nodes[0]) / MIB <= 500
+
+
+@pytest.mark.usefixtures("at_scale")
+@pytest.mark.parametrize(("nodes", "limit_mb", "hosts", "rows"), [(1, 100, 20_000, 10**5), (3, 300, 180_000, 400_000)])
+def test_flows_with_no_pattern_until_it_is_full(
+    start_cluster: StartCluster, nodes: int, limit_mb: int, hosts: int, rows: int
+) -> None:
+    cluster = start_cluster(nodes, "--memory-limit-mb", limit_mb, rank=32)
+    for seq in itertools.count():
+        reply = put(cluster, f"fill/{seq}", patternless(seq, rows, hosts=hosts))
+        if reply.json().get("code") == "only_smaller_batches" and rows > 50_000:
+            rows //= 2
+        elif reply.status != 200 and "memory" in reply.text:
+            break
+        settled(cluster)
+    print(f"full at {settled(cluster)['nonzeros']} cells: {reply.text}")
+    assert peak_mb(cluster) <= limit_mb
