@@ -7,7 +7,7 @@ A node trims its spilled pages at 102 MiB, so something that cannot spill took t
 
 ## Two causes
 
-1. **An idle node had 26 MB of its program resident.** The static initializers of 775 files lie all over the program, and each fault maps its neighbours too. So 12 of its 13 MB of code were in before `main()`, with the tables of some 70 libraries. A node now gives all read-only pages back once it has started, and 14 MB return under a small load.
+1. **An idle node had 26 MB of its program resident.** The static initializers of 775 files lie all over the program, and each fault maps its neighbours too. That is the likely reason why 12 of its 13 MB of code were in, with the tables of some 70 libraries. A node now gives all read-only pages back once it has started, and 14 MB return under a small load.
 2. **The root held an inventory's Gram matrices twice,** as they were and as cosines, at 15 MB each. Eigen takes them from `malloc`, so they cannot spill. The cosines are now made in place, with the same bits.
 
 | The test's peak, MiB, one figure for each run | |

@@ -1,6 +1,6 @@
 # memory_outside_the_budgets
 
-**Still open,** and smaller. Flows with no pattern can take a node of 100 MB 2% past its memory limit.
+**Fixed,** unless the disk has no room to spill to. Flows with no pattern took a node of 100 MB past its memory limit.
 
 **Reproduced** by a model writing tests of the open bugs. A node of 100 MB at rank 32 got random flows among 20,000 hosts until it refused, after 3 million. Its peak was 149 MB.
 
@@ -41,6 +41,6 @@ The node of 100 MB, one run each on a busy machine:
 - Needed work stays in memory if the disk has no room for it, and blocks under a MiB never spill.
 - Triage has no price, and may take 64 MiB.
 
-**Test,** expected to fail: `test_flows_with_no_pattern_keep_within_the_memory_limit` in `tests/known_issues/test_unbudgeted_memory.py`, with `--issues-at-scale`.
+**Test.** `test_flows_with_no_pattern_until_it_is_full` in `tests/memory/test_memory_limit.py`, with `--issues-at-scale`.
 
-**Run again for 0.8.0,** once: the node of 100 MB peaked at 103.
+**Run again for 0.8.0,** once: the node of 100 MB peaked at 103. With [the two changes for small nodes](../margin-of-small-nodes.md) it peaked at 96 and 95, in two runs.
