@@ -142,6 +142,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Bad links, overload and a slow node](under-stress.md)
 - [Nodes that leave and return](false-alarms.md)
 - [Congestion that was taken for faults](congestion.md)
+- [Loading 1,000 nodes](loading-a-thousand-nodes.md)
+- [Jobs beside a feed on 1,000 nodes](jobs-beside-a-feed.md)
 - [Decoding once, for all readers](decoding-once.md)
 - [Losing a machine of a sparse cluster](losing-a-machine.md)
 

@@ -23,6 +23,7 @@ constexpr size_t kQueueBatches = 4096;
 constexpr size_t kMostDeposits = 256;      // At a writer, each waiting for its admission.
 constexpr uint64_t kFewWritersQueues = 4;  // Or they could not fill a round between them.
 constexpr size_t kLargeFragmentBytes = 8 << 10;
+constexpr size_t kLoadBytesPerNode = 1 << 10;  // Such a batch has more writers even there.
 
 constexpr ErrorKind kMemoryBusy{Code::kBusy, "memory_busy"};
 constexpr ErrorKind kHistoryBusy{Code::kBusy, "history_busy"};
@@ -237,8 +238,11 @@ NodeId Intake::choose_writer(const Batch& batch) const {
   if (workers.size() <= writers || (large && !rpc_.topology().is_sparse(workers.size()))) {
     return rpc_.self();
   }
+  const bool is_of_load = rpc_.topology().is_sparse(workers.size()) &&
+                          batch.entries.size() >= workers.size() * kLoadBytesPerNode;
+  const size_t count = is_of_load ? rpc_.topology().writers_of_load(workers.size()) : writers;
   std::vector<NodeId> willing;
-  for (size_t number = 0; number < writers; ++number) {
+  for (size_t number = 0; number < count; ++number) {
     const NodeId writer = workers[rpc_.topology().seat_of_writer(number, workers.size())];
     if (!std::ranges::binary_search(writer_.resting_writers, writer)) willing.push_back(writer);
   }

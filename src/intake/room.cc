@@ -38,7 +38,7 @@ uint64_t Room::on_its_way() {
 
 size_t Room::writers() const {
   const size_t all = std::max<size_t>(state_.work.workers->size(), 1);
-  return topology_.is_sparse(all) ? topology_.writers(all) : all;
+  return topology_.is_sparse(all) ? std::min(topology_.writers_of_load(all), all) : all;
 }
 
 bool Room::fits(const Batch& batch) {

@@ -74,7 +74,8 @@ size_t Topology::writers(size_t workers) const {
 size_t Topology::seat_of_writer(size_t number, size_t workers) const {
   const size_t gap = is_sparse(workers) ? std::max<size_t>((workers - 1) / writers(workers), 1)
                                         : workers / 2 / writers(workers) + 1;
-  return workers - 1 - number * gap % workers;
+  const size_t usual = writers(workers);
+  return workers - 1 - (number % usual * gap + number / usual * (gap / 2)) % workers;
 }
 
 std::vector<size_t> Topology::scatter_peers(size_t seat, size_t members) const {

@@ -82,10 +82,13 @@ struct Topology {
 
   // How many of the workers write the stripes of small batches, so that fragments stay large.
   size_t writers(size_t workers) const;
+
+  // How many write large batches in a sparse cluster, where all cannot. The others come first.
+  size_t writers_of_load(size_t workers) const { return 2 * writers(workers); }
   size_t seat_of_writer(size_t number, size_t workers) const;  // If they are not all.
 
   // Whether so many senders do better with a way of their own than with an exchange.
-  bool are_few(size_t senders, size_t members) const { return senders <= 2 * writers(members); }
+  bool are_few(size_t senders, size_t members) const { return senders <= writers_of_load(members); }
 
   // In a sparse team, the seats that one talks to when the writers scatter their stripes.
   std::vector<size_t> scatter_peers(size_t seat, size_t members) const;

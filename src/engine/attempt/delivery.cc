@@ -20,6 +20,10 @@ constexpr uint64_t kStripeOverheadEntries = 500;
 // bytes.
 constexpr uint64_t kMostEntriesInLoadRound = 2'000'000;
 
+// A sparse cluster's writer routes at most so many workers' parts of a full round. It holds several
+// copies of them meanwhile, and after a failure it may have minutes of a load to deliver again.
+constexpr uint64_t kMostPartsOfWriter = 4;
+
 // Small batches go together, so that each seat's part of them is worth encoding.
 std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batches, size_t seats) {
   const size_t enough_bytes = std::max<size_t>(128 << 10, seats * (8 << 10));
@@ -100,9 +104,16 @@ StripeNumber round_end(const Attempt& attempt, StripeNumber after, bool is_load)
   const uint64_t most =
       std::min(attempt.version_entries(),
                is_load ? kMostEntriesInLoadRound * attempt.workers->size() : UINT64_MAX);
+  const uint64_t most_routed = attempt.site.rpc.topology().is_sparse(attempt.workers->size())
+                                   ? kMostPartsOfWriter * attempt.site.options.round_entries
+                                   : UINT64_MAX;
+  std::map<NodeId, uint64_t> routed;
   // The slack keeps the end of a full admission from becoming a round of its own.
   for (uint64_t held = 0; after < attempt.state().catalog.last() && held < most * 9 / 8;) {
-    held += reading_cost(attempt.state().catalog.stripe(++after));
+    const ledger::Stripe& stripe = attempt.state().catalog.stripe(++after);
+    held += reading_cost(stripe);
+    routed[stripe.writer] += stripe.entries;
+    if (routed[stripe.writer] >= most_routed) break;
   }
   return after;
 }

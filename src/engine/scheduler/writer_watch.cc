@@ -31,9 +31,9 @@ void WriterWatch::note_round(std::span<const Tally> tallies, std::span<const Nod
   const double usual_slowness = slowness(seats[seats.size() / 2]);
   std::ranges::stable_sort(seats, std::greater(), took);
   const Duration usual = took(seats[seats.size() / 2]);
+  const size_t most_resting = std::max(writers, seats.size()) / kMostRestingOneIn;
   for (const size_t seat : seats) {
-    if (took(seat) < usual + kLeastDelay || rests_until_.size() >= writers / kMostRestingOneIn)
-      break;
+    if (took(seat) < usual + kLeastDelay || rests_until_.size() >= most_resting) break;
     if (slowness(seat) < kSlowness * usual_slowness) continue;
     if (rests_until_.try_emplace(workers[seat], now + kRest).second) {
       spdlog::info("node {} took {:.1f} s to route its batches, so others write them for a while",
