@@ -4,8 +4,8 @@
 
 The folders are left by SIGKILL. They hold a control snapshot with records after it, and a checkpoint with four stripes
 after it. 0.1.0.tar.xz was written by commit f8ccfd9, 0.2.0.tar.xz by 1967430, 0.3.0.tar.xz by ece9033,
-0.4.0-early.tar.xz by 1d6ad5d, 0.4.0.tar.xz by e783e68, 0.5.0.tar.xz by cf28a38, 0.6.0.tar.xz by 5bf64d5, and
-0.7.0.tar.xz by f4287de.
+0.4.0-early.tar.xz by 1d6ad5d, 0.4.0.tar.xz by e783e68, 0.5.0.tar.xz by cf28a38, 0.6.0.tar.xz by 5bf64d5,
+0.7.0.tar.xz by f4287de, and 0.8.0.tar.xz by 1fa74e5.
 """
 
 import json

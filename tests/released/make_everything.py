@@ -3,7 +3,7 @@
     cd tests && TIDECP=the/release/tidecp python3 -m released.make_everything released/everything/0.6.0.tar.xz
 
 The folders are left by SIGKILL. The keys are not packed, since their certificates would expire.
-0.6.0.tar.xz was written by commit 5bf64d5, and 0.7.0.tar.xz by f4287de.
+0.6.0.tar.xz was written by commit 5bf64d5, 0.7.0.tar.xz by f4287de, and 0.8.0.tar.xz by 1fa74e5.
 """
 
 import itertools
