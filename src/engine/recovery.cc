@@ -80,6 +80,8 @@ OldPeriods::Needed needed_now(const Attempt& attempt, Team& team, const ledger::
   return share.old_periods.defer_cold(team, adopted, std::min(since, saved.saved_through));
 }
 
+constexpr size_t kMostGuessedPeriods = 2;  // At a time.
+
 // Collective. Whether the cells pass the check without those that are deferred. If not, it restores
 // those too. Fractions never pass, since each version needs the imprint of all cells.
 bool may_defer(const Attempt& attempt, Team& team, const CellTotals& published,
@@ -93,11 +95,20 @@ bool may_defer(const Attempt& attempt, Team& team, const CellTotals& published,
   };
   if (passes()) return true;
   // A lost tile may have been the only one to get a late row, which only the replay has shown.
-  const auto warmed = share.old_periods.defer_cold(team, {share.window(), {}}, saved.saved_through);
-  const Restored restored =
-      restore_cells(attempt, saved.checkpoints, warmed.regions, share.store.blank());
-  for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
-  if (share.old_periods.has_cold() && passes()) return true;
+  const auto passes_with = [&](const std::vector<ledger::Region>& warmed) {
+    const Restored restored =
+        restore_cells(attempt, saved.checkpoints, warmed, share.store.blank());
+    for (const tensor::CellStore& cells : restored.by_region) share.store.join(cells);
+    return share.old_periods.has_cold() && passes();
+  };
+  if (passes_with(
+          share.old_periods.defer_cold(team, {share.window(), {}}, saved.saved_through).regions)) {
+    return true;
+  }
+  // A save since the last count may have taken in that row. It was likeliest for a recent period.
+  for (size_t count = 1; count <= kMostGuessedPeriods && share.old_periods.has_cold(); count *= 2) {
+    if (passes_with(share.old_periods.warm_newest(count))) return true;
+  }
   DeferredCells(attempt, share.old_periods.deferred(), share.store.blank()).give_to(share);
   share.old_periods.end_deferral();
   return false;

@@ -140,6 +140,16 @@ OldPeriods::Needed OldPeriods::defer_cold(Team& team, const Region& adopted,
   return {needed, busy};
 }
 
+std::vector<Region> OldPeriods::warm_newest(size_t count) {
+  std::vector<Region> regions;
+  for (auto period = periods_.rbegin(); period != periods_.rend() && count > 0; ++period) {
+    count -= std::exchange(period->is_cold, false) ? 1 : 0;
+    if (!period->deferred.empty())
+      regions.insert(regions.begin(), {period->times, std::exchange(period->deferred, {})});
+  }
+  return regions;
+}
+
 CellTotals OldPeriods::total(Team& team, const CellStore& store) {
   deferred_totals_ = {};
   for (const Period& period : periods_) {

@@ -25,6 +25,10 @@ class OldPeriods {
   // after the stripe `since`.
   Needed defer_cold(Team& team, const ledger::Region& adopted, ledger::StripeNumber since);
 
+  // So many of the newest cold periods are cold no longer. Returns what the store must get for
+  // that. All members must do the same.
+  std::vector<ledger::Region> warm_newest(size_t count);
+
   // Collective, once the store has all that is not deferred. On the root, returns what the team's
   // cells come to, with the cold periods as they were counted.
   CellTotals total(Team& team, const tensor::CellStore& store);
