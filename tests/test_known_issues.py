@@ -9,16 +9,14 @@ import re
 import signal
 import subprocess
 import sys
-from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from promises.cap import MIB, peak_bytes, resident_bytes
-from promises.nemesis import Cluster
-from support.api import ask
 from support.failures import settled
+from support.memory import fill
 from support.trial import ROOT, TIDECP, StartCluster, tidecp
 
 pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
@@ -127,14 +125,6 @@ def test_99_percent_of_the_hosts_have_their_rows_at_every_version() -> None:
     assert min(map(float, re.findall(r"(?:sources|destinations) ([\d.]+)", text))) >= 0.99, text
 
 
-def fill(cluster: Cluster, bodies: Iterable[str]) -> None:
-    """Sends batches until one is refused although all before it are published."""
-    for seq, body in enumerate(bodies):
-        if ask(cluster, "PUT", f"/v1/batches/fill/{seq}", body).status != 200:
-            return
-        settled(cluster)
-
-
 @pytest.mark.usefixtures("at_scale")
 def test_a_small_node_is_full_only_once_it_holds_about_half_of_its_limit(start_cluster: StartCluster) -> None:
     cluster, step = start_cluster(1, "--memory-limit-mb", 600, rank=32), 200_000
@@ -142,21 +132,3 @@ def test_a_small_node_is_full_only_once_it_holds_about_half_of_its_limit(start_c
     fill(cluster, (tidecp(*stream, "--from", first, "--to", first + step) for first in itertools.count(0, step)))
     resident, peak = resident_bytes(cluster.nodes[0]) // MIB, peak_bytes(cluster.nodes[0]) // MIB
     assert resident >= 0.45 * 600, f"full at {settled(cluster)['nonzeros']} cells, after a peak of {peak} MB"
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_no_restart_lets_a_full_node_take_more(start_cluster: StartCluster) -> None:
-    """restart_ends_memory_refusal, which shows on about one node in five."""
-    stream, step = ("generate", "--entries", "200M", "--hours", 8), 20_000
-
-    def cells_when_full(cluster: Cluster) -> int:
-        fill(cluster, (tidecp(*stream, "--from", first, "--to", first + step) for first in itertools.count(0, step)))
-        cells = int(settled(cluster)["nonzeros"])
-        cluster.down()
-        return cells
-
-    for _ in range(15):
-        cluster = start_cluster(1, "--memory-limit-mb", 300, rank=16)
-        before = cells_when_full(cluster)
-        cluster.up()
-        assert cells_when_full(cluster) <= 1.05 * before

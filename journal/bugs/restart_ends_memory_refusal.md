@@ -18,10 +18,10 @@ before a restart (simulation seed 34000609). What is remembered is now bounded b
 
 **Cost:** A small synced write, at most every 2 s, while the rises change.
 
-## It still shows now and then
+## It still showed now and then
 
 A model running the old scripts before 0.7.0 saw it in one run of five. That node refused at 1.10 million cells, and went on to 1.17 million after its restart: 6% more, where the script allows 5%. It peaked at 258 of 300 MB, so the limit held. The other four nodes refused at 1.18 to 1.34 million, and stayed there.
 
 So the first refusal probably came early, as in [small_nodes_misjudge_memory](small_nodes_misjudge_memory.md). That was not traced, and no further fix was tried.
 
-**Test,** expected to fail: `test_no_restart_lets_a_full_node_take_more`.
+**Before 0.8.0** it showed on none of 15 nodes, in one run of `test_no_restart_lets_a_full_node_take_more`, which is now an ordinary test. We do not know which change ended it.

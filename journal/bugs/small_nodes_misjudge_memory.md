@@ -10,4 +10,4 @@ Open. Found by a model measuring 0.6.0. A node of 300 MB can pass its limit by 6
 **Run again for 0.8.0,** once: the lone node was full at 1.76M cells with 222 MB resident, after a peak of 399.
 
 With [less of its program resident](../margin-of-small-nodes.md), it was full at 1.95M cells with 159 MB, after a peak of 458.
-The test of three nodes passed without filling them: it stopped at 1.6M cells and 134 MB, when they asked for smaller batches. It now sends those, down to 50,000 rows, as `test_flows_with_no_pattern_until_it_is_full`. They then took 2.3M cells, and peaked at 131 MB.
+The test of three nodes passed without filling them: it stopped at 1.6M cells and 134 MB, when they asked for smaller batches. It now sends those, down to 50,000 rows, as `test_flows_with_no_pattern_until_it_is_full`. They then had 15.8M cells after a peak of 262 MB, and were still not full.

@@ -12,6 +12,7 @@ from promises.workload import FIRST_HOUR, host
 from support.api import ask, latest, put
 from support.failures import settled
 from support.history import restart
+from support.memory import fill
 from support.model import patternless
 from support.storage import admit, store, strangers
 from support.trial import TAKE_OVER, StartCluster, run, tidecp
@@ -100,13 +101,31 @@ def test_a_restore_into_too_small_a_node(start_cluster: StartCluster, tmp_path: 
 def test_flows_with_no_pattern_until_it_is_full(
     start_cluster: StartCluster, nodes: int, limit_mb: int, hosts: int, rows: int
 ) -> None:
+    """Or until it has taken a hundred batches."""
     cluster = start_cluster(nodes, "--memory-limit-mb", limit_mb, rank=32)
-    for seq in itertools.count():
+    for seq in range(100):
         reply = put(cluster, f"fill/{seq}", patternless(seq, rows, hosts=hosts))
         if reply.json().get("code") == "only_smaller_batches" and rows > 50_000:
             rows //= 2
         elif reply.status != 200 and "memory" in reply.text:
             break
         settled(cluster)
-    print(f"full at {settled(cluster)['nonzeros']} cells: {reply.text}")
     assert peak_mb(cluster) <= limit_mb
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_no_restart_lets_a_full_node_take_more(start_cluster: StartCluster) -> None:
+    """restart_ends_memory_refusal, which showed on about one node in five."""
+    stream, step = ("generate", "--entries", "200M", "--hours", 8), 20_000
+
+    def cells_when_full(cluster: Cluster) -> int:
+        fill(cluster, (tidecp(*stream, "--from", first, "--to", first + step) for first in itertools.count(0, step)))
+        cells = int(settled(cluster)["nonzeros"])
+        cluster.down()
+        return cells
+
+    for _ in range(15):
+        cluster = start_cluster(1, "--memory-limit-mb", 300, rank=16)
+        before = cells_when_full(cluster)
+        cluster.up()
+        assert cells_when_full(cluster) <= 1.05 * before

@@ -1,9 +1,12 @@
 """Clusters that are filled to their limits."""
 
 import time
+from collections.abc import Iterable
 
-from promises.nemesis import Node, eventually, start
+from promises.nemesis import Cluster, Node, eventually, start
 from promises.workload import FIRST_HOUR, HEADER
+from support.api import ask
+from support.failures import settled
 from support.machines import Machines
 from support.trial import tidecp
 
@@ -66,3 +69,11 @@ def has_room_for(machines: Machines, nodes: list[Node], batch: str, lines: str) 
     refusal = obstacle(machines, nodes, batch, lines, LASTING_SECONDS)
     assert all(node.is_running() for node in nodes)
     return refusal is None
+
+
+def fill(cluster: Cluster, bodies: Iterable[str]) -> None:
+    """Sends batches until one is refused although all before it are published."""
+    for seq, body in enumerate(bodies):
+        if ask(cluster, "PUT", f"/v1/batches/fill/{seq}", body).status != 200:
+            return
+        settled(cluster)
