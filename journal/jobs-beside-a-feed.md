@@ -27,7 +27,8 @@ All apply only above 256 nodes.
 Only exchanges and the coding of objects are throttled, in chunks of 64 KiB. The tree is not, since few nodes send there. Nor are checks and quick surveys, for which versions and findings wait.
 
 Sixteen real nodes with the routes of a sparse cluster, at the least rate, had flushes of 3.2 and 5.2 s followed by stages of 0.35 and 0.54 s. Twelve passed the audit with a p99 freshness of 1.5 s.
-**One machine has no links to fill, so it cannot show the throttle's gain,** and no change here has been measured alone.
+Seventeen and eleven passed it while nodes were killed, paused and emptied, several neighbours at a time.
+**No feed has run with these changes on separate machines.** One machine has no links to fill, so it cannot show the throttle's gain, and no change here has been measured alone.
 
 ## Considered
 

@@ -75,10 +75,15 @@ With [the open bin saved as a chain](chained-saves.md), most of it was restored 
 An overlay may repeat counts that have not changed. After a recovery those lay in memory above their file, so the period seemed scattered. Sealing it again gave the very same file, which the swap then skipped, and so every save sealed it again.
 One simulated seed saved 22,000 times. A file now counts as new if its stamp is.
 
+## Counts that a save has made stale
+
+A node died 0.1 s after a save had ended, before the periods were counted again. The check then failed, and the heirs opened all 20 periods. We take it that a late row had gone only to the lost tiles, and the save had taken it out of the log.
+A failed check now opens the newest cold period, and then the next two, before it opens all. `Sealed.TheFirstVersionAfterAFailure…` met that moment at f782c57a, where it fails without this change and passes with it. No test aims at that moment.
+
 ## What stands in the way
 
 - **The hours that get late rows are still opened first.** That is three or four, and an heir fetches all their keys: 35 MB a file at the full feed. Exact counts need each late row's old count, and a look-up by key that binds no labels does not exist.
 - **The rows' sums do not outlive a failure.** The first flush with all cells solves all hosts again, beside the rounds, and a look is made due.
 - **Until the old hours are back,** queries wait, nothing is saved, and a gate that only a look can open stays closed. That time still follows what is stored.
-- With fractions for counts, or when the check fails, everything is opened first.
+- With fractions for counts, or when the check keeps failing, everything is opened first.
 - Tiles go home only when their node returns, as before. None of this has run on separate machines.
