@@ -87,3 +87,21 @@ A failed check now opens the newest cold period, and then the next two, before i
 - **Until the old hours are back,** queries wait, nothing is saved, and a gate that only a look can open stays closed. That time still follows what is stored.
 - With fractions for counts, or when the check keeps failing, everything is opened first.
 - Tiles go home only when their node returns, as before. None of this has run on separate machines.
+
+## On 48 machines
+
+One run of 3bc4bf3a had 9 billion cells in three zones, under 1.5M entries/s. Each step's time is its slowest node's, and the steps overlap. **All four faults missed their targets.**
+
+| Seconds | Until the attempt | Rows | Unsealed bins | Files | All, with the log | Until a version |
+|---|---|---|---|---|---|---|
+| A node is killed | 0.2 | 0.6 | 1.0 | 4.4 | 4.8 | 6.3 |
+| The leader is cut off | 1.5 | 0.6 | 0.9 | 5.2 | 5.9 | 10 |
+| A zone is cut off for 40 s | 2.5 | 1.5 | 6.9 | 29 | 42 | 60 |
+| All restart | 3 | 0.5 | 11 | 38 | 39 | 49 |
+
+So the files of the hours that get late rows are the largest part of each, as was feared above. In the last two, most machines were idle for the second half.
+
+- **The restart waited for two nodes,** which each kept over two cores busy until nearly the end. They were the two that had been killed and cut off, and had since been filled by moving tiles. No hour had been sealed again.
+  We infer that their tiles lay in many other nodes' files, of which each is read in by itself, with its labels. The restart has no debug log to prove that. Sealing those hours again after a node is refilled would mend it.
+- **The zone's busiest machines at the end had each lost two cores to their host.** The log does not name the slowest heir. The replay of 3.3 GB can be only three steps ahead of the slowest restore, so 9 s of it came afterwards.
+- **The zone's return ended the attempt** 6 s after its recovery, before it had published. The next had nothing to rebuild, and took 10 s for the backlog.
