@@ -163,3 +163,10 @@ For the upgrade, three nodes of the real 0.7.0 had TLS, named tokens, a triaged 
 Both times the new `ingest` went on from the old one's cursor, the triage stayed, and a revoked token stayed revoked. The package was not installed, so its scripts and systemd's unit did not run here.
 
 `hunt_accuracy` on the new seeds 9941 to 9943 listed 191 of 192 attacks, where 0.6.0's manual had all 192 on others. It missed one slow beacon, which it listed with `--days 1`. We did not run 0.7.0 on these seeds.
+
+## Findings after the last changes to surveys
+
+A model that had not written them compared real clusters of 1, 3 and 5 nodes with `tests/finding_rules.py`, on 18 new seeds. It added scattered scans at their thresholds, and small sources with both a share of a distributed scan and a moving beacon.
+Each seed sent three lots of rows for the same hours, and a minority or the lone node was killed after the later ones. In twelve seeds, hours were sealed before the late rows came. That made 54 comparisons, each of 1,000 to 2,700 findings.
+
+No finding was missing or extra. One distributed scan had 36 sources where the rules gave 35, also in the build from before those changes. A later lot had drawn the same address for other traffic, which diluted its share. The rules judge from nothing, and a cluster holds what it has listed.

@@ -90,7 +90,7 @@ We did not make such a version a load again, though its rounds would be cheaper:
 |---|---|---|
 | An MTTKRP's posts grow to what they carry, and reserve nothing | Their most was 257 MB on 32 threads, and 457 in 0.7.0. Now it is 166 and 177 | Kept |
 | A walk leaves large young runs unmerged | Its copy still reached 396 MB, against 411. We think that a backlog's runs are too small for that rule | Dropped |
-| Freed pages go back after 1 s while they are 15% of the peak and the node is within 15% of it | See below | Committed as "Try keeping freed pages from carrying a node past its peak", and undone |
+| Freed pages go back after 1 s while they are 15% of the peak and the node is within 15% of it | See below | Committed as 4d206aca, and undone |
 
 At each new peak, 300 to 900 MB were freed pages, too scattered for the large block that had just been asked for. These are four pairs of `--window 50M --timed-hours 3 --rate 400k --threads 16`, each side by side on four cores:
 

@@ -25,3 +25,5 @@ It meets the plan, but the load took 4.4 times the processor time, and would do 
 - Making a worker's own file its fragment. That saves the whole local copy at no cost in reads, and is the fix to try. It needs a new layout of objects, whose chunks now go round all nodes, and with it new repairs, scrubs and backups.
 
 **Test.** `test_the_disks_never_hold_over_16_bytes_a_cell`, in `tests/test_known_issues.py`, with `--issues-at-scale`.
+
+**Run again before 0.8.0,** once, with the same 167M cells: the load peaked at 19.0 bytes a cell, and the next hour at 19.4.
