@@ -1,0 +1,28 @@
+# shared_services_hide_better_optima
+
+**Found by:** [the count of the 2%](../the-two-percent-in-0.8.0.md#after-the-fixes) after [recruits](../recruits.md). It is open.
+
+**How it showed:** the `holed` scene of `creeping_fit` at rank 32, with 2 to 3 million cells and two kills. One judged version of each run missed.
+
+| Run | Ratio to NumPy | To 0.7.0's refit | Looks, full refreshes |
+|---|---|---|---|
+| Seed 774011, signed, three nodes, batch 13 | **0.9795** | 0.9806 | 1, 13 |
+| Seed 774012, nonnegative, one node, batch 40 | **0.9780** | **0.9793** | 35, 2 |
+
+**Cause,** from replays: all components share two large services, and fit their random holes. As new hours come, another way to share them pulls ahead by about an allowance in each 6 to 12% of growth.
+No scout shows that, and in the signed replay neither did sweeps. Only twins and random starts found it. Looks try neither, and a calm refresh earns them only by growth. A nonnegative model does not count as creeping, so its looks do not sweep either.
+
+**Tried,** on two replays of the signed run. Ratios are to the best of all eight replays, over 22 batches.
+
+| Design | Worst | Seconds in refreshes |
+|---|---|---|
+| As it is | 0.9821, 0.9813 | 19, 13 |
+| Twins earned 4 times as fast | 0.9893, 0.9818 | 21, 16 |
+| 16 times as fast | 0.9803, 0.9835 | 27, 20 |
+| A try of random starts in every refresh | 0.9912, 0.9874 | 29, 23 |
+
+Letting the looks of a crowded nonnegative model sweep brought its first refresh at batch 12 or before, and not at 15 or 16.
+
+**The likely fix** is the last row for crowded models only, with a floor on their pace, so that a refresh comes in each 3% of growth. Real logs are crowded too, and what it costs them was not measured. So it is not in 0.8.0.
+
+**Test:** none yet. `./dev bench creeping_fit --scenes holed --seeds 774012 --factors nonnegative --ahead 2` plays the scene.
