@@ -4,7 +4,7 @@
 
 Three changes spent some of the promise's margin: [probes beside a look](probes-beside-looks.md), [a refresh in few passes](few-passes.md), and a calm open bin that is read ever more rarely (807d22f1). A model that wrote none of them judged 78f80478, which has all three.
 
-**Of 1,835 versions, 1 missed, with 0.9794 of the best refit.** 47 were under 0.99. The reported fit erred by 0.0023 at most. Release 0.7.0 has the same miss.
+**Of 1,835 versions, 1 missed, with 0.9794 of the best refit.** 47 were under 0.99. The reported fit erred by 0.0023 at most. Release 0.7.0 has the same miss. It is mended, but [a later count](#after-the-fixes) found another.
 
 ## The method
 
@@ -87,3 +87,23 @@ That makes 703 versions of real clusters. The search's 1,512 replayed versions a
 - **The miss.** A rugged model earns one try of random starts for about 12% of growth, and here another optimum gained 2% in less. More tries would lengthen the refreshes that versions wait for. That was not measured.
 - **No tensor had over 5 million cells,** and each large one has the structure of a small one. Nothing was judged at 100 million cells, where the core is a small part.
 - Rank 128, real logs, and looks on several nodes have few versions.
+
+## After the fixes
+
+[Recruits and looks that sweep](recruits.md) mended the miss above. This count is of 8d2d145d, on new seeds and real clusters. In each run a reader pinned what it could of 24 to 50 batches, and the leader and then all nodes were killed. Six runs had three nodes.
+
+**Of 212 versions, 2 missed, with 0.9780 and 0.9795.** 15 were under 0.99, and the reported fit erred by 0.0021 at most. Both misses are of [one kind](bugs/shared_services_hide_better_optima.md), which is open. A longer run of that scene, not counted here, had **0.9722**.
+
+| Versions | Runs | Count | Worst ratio to NumPy | To 0.7.0's refit |
+|---|---|---|---|---|
+| Scans that cross and grow, ranks 4 to 8, 2M to 3M cells | 7 | 137 | 0.9927 | 0.9927 |
+| `holed`, rank 32, 2M to 3M cells | 2 | 22 | **0.9780** | **0.9793** |
+| `holed`, 101M to 118M cells | 1 | 11 | 0.9959 | 0.9900 |
+| Rank 128, both kinds of factors, 1M to 2M cells | 2 | 11 | 1.0009 | 0.9894 |
+| Real logs, ranks 8 to 32. Three runs were enlarged to over 1M cells | 5 | 31 | 0.9966 | 0.9966 |
+
+NumPy made a seeded refit and five random starts, or two above rank 16, or one at rank 128 and for over 9,000 cells. It did not continue from the version. The scenes of rank 128 and of real logs are not in the repository.
+
+All of those large tensors have the structure of a small one. One version of the standard stream (seed 775001, 100M cells, under 600,000 entries a second) was pinned and refitted by 0.7.0's `fit_study --url`, with five sweeps after its seeded search. It had 0.9983, and no independent refit.
+
+Two runs were stopped for want of time: a binary one of `holed`, and one of raw counts at rank 128, whose full refreshes took up to 70 s on a shared core. Rank 128 and 100 million cells are still thin.
