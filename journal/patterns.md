@@ -95,6 +95,8 @@ The two sets of seeds in the manual differ by builds too: that change of memory 
 
 On a node with 16 threads, side by side with `--window 50M --timed-hours 4 --rate 400k`, all but the last took the search from 261 ns an entry to 206. Both builds placed the attacks of four new seeds alike.
 
+**With 4 threads they gained no time:** both builds took 243 ns, side by side with `--window 30M --rate 600k --seed 8841`. So the target of 150 is missed, and the gain is in memory and on many threads.
+
 A search that a fast feed sets off could skip the open hour, which is about a third of what it reads. That would only make patterns later, and gain nothing at a real pace, so it was left. The table of recurring fibres is probably half empty on this stream, but its need is known only once it is filled, and shrinking it takes a reading of the window.
 
 ## What stands in the way

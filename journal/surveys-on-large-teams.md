@@ -46,6 +46,22 @@ These were weighed and not built:
 
 At a real pace (`--window 40M --real-pace --seconds 270`), full surveys were 18 of a node's 98 µs an entry, and the other surveys 2.5. So [a quarter of 0.7.0's cost](surveys-and-the-window.md) cannot come from surveys.
 
+In a whole node the two removals do not show. Surveys took 372 ns an entry before and 383 after, side by side with `--window 30M --threads 4 --rate 600k --seed 8841`.
+
+## Release 0.8.0 at a real pace
+
+29e4a275 and 737b44ec, with `--window 40M --real-pace --seconds 240 --nodes 1 --threads 2 --readers 10` and seeds 8831 to 8833. The runs began in turn and overlapped, on four cores of a busy machine, under the profiler. Each passed its audit.
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| Busy cores | 0.32, 0.32, 0.27 | 0.20, 0.20, 0.22 |
+| Surveys, µs an entry | 90, 74, 62 | 26, 34, 29 |
+| Patterns | | 8, 11, 12 |
+| HTTP, readers and messages | 37, 35, 36 | 34, 32, 34 |
+| Peak memory in the timed load, bytes a nonzero | 18, 21, 20 | **30, 25, 24** |
+
+That is 63% of 0.7.0's time by the medians, against a target of a quarter, and a fifth more memory. A run this short may also pay for its preload's search for patterns.
+
 ## What is left
 
 A source of half a million cells sets off the pre-filter about once in two hours by chance. If a tile's end cuts it, its recount takes up to nine exchanges, so on 1,000 nodes most quick surveys may have those. A worker keeps about 6 MB of ports for each of its large sources, outside the budget.
