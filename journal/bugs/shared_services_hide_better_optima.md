@@ -23,6 +23,9 @@ No scout shows that, and in the signed replay neither did sweeps. Only twins and
 
 Letting the looks of a crowded nonnegative model sweep brought its first refresh at batch 12 or before, and not at 15 or 16.
 
-**The likely fix** is the last row for crowded models only, with a floor on their pace, so that a refresh comes in each 3% of growth. Real logs are crowded too, and what it costs them was not measured. So it is not in 0.8.0.
+We then built the last row for crowded models of rank 8 or more, with a sweep due after 4% of growth and not 17%, and ran each scene once more on a cluster. The nonnegative runs rose to 0.9806 and, the longer one, 0.9850. **The signed one still missed, with 0.9777,** and had only 15 refreshes for 13.
+So it is no fix, and was not kept. What it would cost real logs, which are crowded too, was not measured. The gate probably has to count such a model's unexplained growth as owed, as it does for raw counts.
+
+The bug is older than recruits: a build from before them had 0.9775 in the nonnegative run.
 
 **Test:** none yet. `./dev bench creeping_fit --scenes holed --seeds 774012 --factors nonnegative --ahead 2` plays the scene. In one run 2 of its 7 judged versions missed, with **0.9722** at worst.
