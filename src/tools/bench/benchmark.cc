@@ -64,7 +64,10 @@ class Benchmark {
     }
     if (complete_) run_timed_load();
     if (complete_) {
-      spdlog::info("checking the last version");
+      const json::object& load = report_.at("load").as_object();
+      spdlog::info("checking the last version, after a freshness of {} and at worst {}",
+                   json::serialize(load.at("freshness")),
+                   json::serialize(load.at("worst_freshness_by_10_seconds")));
       report_["audit"] = audit(cluster_, expected_, plan_.refit, record_);
     }
     report_["faults"] = json::value_from(record_.faults());
