@@ -87,3 +87,13 @@ So the full run gets many small machines, whose links add up, and a feed in the 
 ## The fourth question
 
 Rows of lost neighbours are now rebuilt in one exchange, and a load prices its labels once. **Does a load's rate follow the number of links, is a feed in the target's ratio fresh, and how long does the cut take?** The rig has 50 machines of 4 cores, each of which makes its own batches.
+
+The build was 2475e815, with `--window 1G`, and the run took 30 core-hours. **It answered only the first of the three.**
+
+- **The load ran at 22M entries a second,** with no node left out. [Several things had changed](loading-a-thousand-nodes.md) besides the links, so the gain is not theirs alone.
+- **Then one refresh of 650M cells ran for over 270 s,** sent 1,650 GB and had not ended. On one node the same stream's refresh at 390M cells took 43 s.
+  A proxy's component makes 36 to 40% of this stream's destinations strong, and every node names many of them. On 32 members a sweep sent 20 MB for each, so on 1,000 it is 15 to 20 GB. That makes 80 sweeps or more, which only `settle` can ask for. It logged nothing, so this is inferred. It logs now.
+- **We cut 480 nodes off during that refresh.** Rounds ran again after about 40 s, in one attempt with no lost rows, and the refresh began anew.
+
+**A wrong guess:** that the rows of a lift are dense, and a single sweep sent hundreds of GB. Counting the bytes of each mode showed 50 bytes a row.
+We did not cap `settle`. It goes on only while a run gains 0.15 of the allowance on all cells, so a cap would spend the 2%.

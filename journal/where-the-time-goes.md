@@ -126,6 +126,41 @@ The same two commands, with the new seeds 930118 and 930117, on 29e4a275 and d00
 The median is 1.7 times 0.7.0's, against a target of 4, and seven tenths of the time is still background work. The host withheld 98 s of processor time from the last run.
 Memory is 29% above 0.7.0's by the medians. [With three threads](memory-of-a-load.md#with-patterns) it was 10 to 15%, all of it the patterns', and the rest has not been traced.
 
-## The release's question
+## 0.8.0 on 48 machines
 
 Refreshes now make few passes, and each machine makes its own batches. **How much of the full size do 48 machines load in the half hour that is left for them, how fresh is the feed there, and what do a kill, a silent leader, a zone and a restart cost?** One machine holds a hundredth of that tensor, so it cannot say whether those costs are flat.
+
+The machines were of the same kind, with `--window 30G --seed 270113`. The build was 3bc4bf3a, which lacks the release's last changes to the search and to recoveries. It is one run, of 106 core-hours.
+**It held 8.3 to 9.2 billion nonzeros, and not 30.** The whole load would have taken longer than we could keep the machines, so we ended it just after the stream's second hour. No bin expired, and the hour's end fell into the load.
+
+| | It took | The limit | How the limit was counted |
+|---|---|---|---|
+| Loading 11.65G entries, until published | 14 min, of which refreshes 6 | 2 min | 50 bytes an entry, over 48 links of 100 MB/s |
+| The refreshes at 0.9, 4.6 and 8.3G cells | 32, 161 and 163 s | 0.4, 2 and 4 s | Seven sweeps of 13 ns a cell on 192 cores |
+| Freshness at 1.5M entries/s with 400 readers, for 180 s | p50 1.01 s, p99 2.01 s, worst 2.6 s | 0.07 s | As above |
+| A read | p50 42 ms, p99 156 ms | 6 ms | As above |
+| Busy cores, with a save and the end of two full surveys | 19.9 | 0.7 | As above |
+| Freshness at 5M entries/s, for 60 s | p50 1.73 s, p99 3.71 s, on 29 cores | | |
+
+Both feeds passed their audits with no refusal. Stored cells and arriving entries were even to 1.03. A third feed met [four faults](recovery-at-any-size.md#on-48-machines), and we had to give the machines back before its audit had ended. So it has times until a version, and no freshness.
+
+| Phase | Runs | Half done, ms | 90% | The last | Computing | Sending | Disk | Waiting for other nodes | Own work of the busiest and the median node, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| **The feed:** waiting for the next step | 320 | 250 | 263 | 287 | 0% | 0% | 0% | 95% | 4, 0 |
+| Delivery | 234 | 67 | 76 | 101 | 5% | 1% | 0% | 81% | 45, 1 |
+| Apply | 234 | 6 | 27 | 92 | 29% | 0% | 1% | 0% | 69, 6 |
+| The model's step | 234 | 333 | 344 | 363 | 6% | 1% | 0% | 90% | 101, 19 |
+| Merge | 234 | 9 | 29 | 70 | 34% | 0% | 0% | 0% | 49, 8 |
+| A check, beside the rounds | 12 | 994 | 1,004 | 1,014 | 25% | 0% | 0% | 73% | 558, 253 |
+| A flush, beside them | 6 | 3,456 | 3,477 | 3,507 | 14% | 1% | 0% | 84% | 1,675, 437 |
+| **At 5M/s:** delivery | 63 | 157 | 178 | 227 | 7% | 2% | 0% | 79% | 130, 3 |
+| The model's step | 63 | 579 | 593 | 617 | 8% | 1% | 0% | 89% | 200, 41 |
+| **The load:** delivery | 257 | 839 | 982 | 1,140 | 15% | 1% | 0% | 70% | 617, 138 |
+| Apply | 258 | 116 | 331 | 706 | 38% | 0% | 0% | 0% | 519, 110 |
+| A save | 13 | 28,970 | 28,984 | 29,008 | 19% | 1% | 0% | 80% | 15,185, 5,179 |
+| A refresh | 3 | 118,171 | 118,199 | 118,247 | 28% | 0% | 0% | 72% | 94,665, 29,818 |
+
+**The last were slower machines.** Cells were even, and yet the busiest node took three to five times as long for its own work as the median one. Nodes 7 and 25 were last in 57% of the model's steps, and their hosts took 25 and 31% of their time, against 9% for the median machine. Node 7 was also last in two refreshes of three.
+Whole machines were idle for 68% of the feed, and for 45% of the second refresh.
+
+**What stands in the way:** every phase waits for its slowest machine, and shares are equal unless a node is slow enough to shed tiles. Shares by measured speed would take up to two thirds off a refresh here. The feed was slower than at 14G, on a smaller tensor. We put that down to these machines, since the median node's own work in the model's step fell from 26 ms to 19.
