@@ -17,7 +17,7 @@ STARTS = 10  # About one in ten finds that optimum.
 
 # A pair of components must take in a third, one must become a pair, and two plain ones must become three that cancel.
 @pytest.mark.parametrize(
-    ("seed", "times", "loaded", "last"), [(885008, 19, 52, 61), (885008, 17, 40, 48), (8, 22, 66, 73)]
+    ("seed", "times", "loaded", "last"), [(885008, 19, 56, 61), (885008, 17, 42, 48), (8, 22, 66, 73)]
 )
 def test_each_version_keeps_the_promise(
     start_cluster: StartCluster, seed: int, times: int, loaded: int, last: int
