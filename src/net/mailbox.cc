@@ -152,7 +152,7 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
 void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
   box_->awaited_step = step;
   Time now = env_.now();
-  if (counts_work_) office_.note_work(std::min(now - resumed_at_, kLongestWork));
+  office_.note_work(std::min(now - resumed_at_, kLongestWork), is_apart_);
   for (Time next_ping = now + ping_gap(); !ended() && !ready();) {
     if (now >= next_ping) {
       ping_awaited();

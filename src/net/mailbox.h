@@ -37,7 +37,7 @@ class Mailbox {
   bool ended() const { return box_->ended.has_value(); }
   std::optional<NodeId> suspect() const { return suspect_; }
   void note_idle() { resumed_at_ = env_.now(); }
-  void count_no_work() { counts_work_ = false; }
+  void count_work_apart() { is_apart_ = true; }
   void allow_throttling() { may_throttle_ = true; }
   Duration waited() const { return waited_; }
 
@@ -73,7 +73,7 @@ class Mailbox {
   std::optional<NodeId> suspect_;
   Duration waited_{};
   Time resumed_at_ = env_.now();
-  bool counts_work_ = true;
+  bool is_apart_ = false;
   bool may_throttle_ = false;
 };
 

@@ -112,8 +112,11 @@ class PostOffice {
 
   void note_failure(Failure failure);
   const std::optional<Failure>& failure() const { return failure_; }
-  void note_work(Duration duration) { worked_ += duration; }
+  void note_work(Duration duration, bool is_apart) {
+    (is_apart ? worked_apart_ : worked_) += duration;
+  }
   Duration worked() const { return worked_; }
+  Duration worked_apart() const { return worked_apart_; }
 
   Rpc& rpc() const { return rpc_; }
 
@@ -135,6 +138,7 @@ class PostOffice {
   size_t early_bytes_ = 0;
   std::optional<Failure> failure_;  // Of the newest attempt that had one.
   Duration worked_{};
+  Duration worked_apart_{};
   uint64_t first_attempt_ = 0;
   TeamId detours_team_;
   std::map<TeamId, std::shared_ptr<Box>> boxes_;

@@ -102,7 +102,7 @@ void PeerTeam::abandon() { mailbox_->abandon(); }
 bool PeerTeam::abandoned() const { return mailbox_->ended(); }
 std::optional<NodeId> PeerTeam::suspect() const { return mailbox_->suspect(); }
 Duration PeerTeam::waited() const { return mailbox_->waited(); }
-void PeerTeam::count_no_work() { mailbox_->count_no_work(); }
+void PeerTeam::count_work_apart() { mailbox_->count_work_apart(); }
 void PeerTeam::allow_throttling() { mailbox_->allow_throttling(); }
 void PeerTeam::note_idle() { mailbox_->note_idle(); }
 
@@ -143,5 +143,6 @@ std::optional<Failure> Teams::failure(uint64_t attempt) const {
 }
 
 Duration Teams::worked() const { return office_->worked(); }
+Duration Teams::worked_apart() const { return office_->worked_apart(); }
 
 }  // namespace tidecp::net

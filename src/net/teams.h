@@ -58,7 +58,7 @@ class PeerTeam final : public Team {
 
   // Keeps the time since the last call out of Teams::worked().
   void note_idle();
-  void count_no_work();  // The same for all of its time.
+  void count_work_apart();  // All of its time goes to Teams::worked_apart() instead.
 
   // Its exchanges then go no faster than Rpc::throttle() lets them.
   void allow_throttling();
@@ -93,6 +93,7 @@ class Teams {
   // The time that this node has spent between waits in all its teams. A long stretch counts only
   // for its start, since it may be idleness or one large task.
   Duration worked() const;
+  Duration worked_apart() const;
 
  private:
   const TeamOptions options_;

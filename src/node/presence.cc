@@ -312,7 +312,8 @@ leader::Report Presence::compose_report() {
       .history_bins = {settings.bins_in(options_.history_seconds)},
       .silent = {std::move(silent)},
       .recovery_time = {worker_.restart_cost().recovery_time()},
-      .unpublished_work = {worker_.restart_cost().unpublished_work()}};
+      .unpublished_work = {worker_.restart_cost().unpublished_work()},
+      .root_work_time = {site_.teams.worked_apart()}};
   memory_.describe(report);
   return report;
 }

@@ -62,6 +62,7 @@ struct Report {
   wire::Added<std::vector<NodeId>> silent;  // Deaf machines, and neighbours with no pulse.
   wire::Added<Duration> recovery_time;      // These two are from engine::RestartCost.
   wire::Added<Duration> unpublished_work;
+  wire::Added<Duration> root_work_time;  // What `team_work_time` leaves out. See engine::Work.
 };
 
 // The newest from each node.

@@ -68,7 +68,11 @@ Lead find_lead(const Reports& earlier, const Reports& later, std::span<const Nod
   std::erase_if(worked, [&](const auto& one) {
     return kMostTilesPerPeerTile * tiles_of(one.second) < of_lead;
   });
-  return {worked[0].second, worked[0].first, worked[std::min<size_t>(2, worked.size() / 2)].first};
+  const auto [usual, peer] = worked[std::min<size_t>(2, worked.size() / 2)];
+  // Some of a root's work is not held against it. But without that, it would seem idle as a peer.
+  const Duration as_root =
+      later.at(peer).root_work_time.value - earlier.at(peer).root_work_time.value;
+  return {worked[0].second, worked[0].first, usual + as_root};
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ class Job {
       const Time started_at = env.now();
       const auto team =
           attempt.site.teams.join(attempt.number, number, *attempt.workers, Lane::kBulk);
-      if (work == Work::kMostlyOnRoot && team->is_root()) team->count_no_work();
+      if (work == Work::kMostlyOnRoot && team->is_root()) team->count_work_apart();
       if (priority == Priority::kBackground) team->allow_throttling();
       try {
         outcome->result = unlocked(env, [&] { return std::exchange(body, {})(attempt, *team); });

@@ -29,6 +29,21 @@ class Stalls : public Scenario {
     for (const NodeId node : {1, 2}) cluster().start(node);
   }
 
+  void await_a_refresh_on_two_workers(double slowness_of_root, double slowness_of_other) {
+    found(3);
+    cluster().stop(2);
+    ASSERT_TRUE(world().run_until([&] { return state().latest()->workers->size() == 2; }, 60s));
+    const Version before = state().latest_version();
+    ASSERT_FALSE(put(0, 2000));
+    const Time began = world().now();
+    cluster().machine(0).set_slowness(slowness_of_root);
+    cluster().machine(1).set_slowness(slowness_of_other);
+    ASSERT_TRUE(world().run_until([&] { return state().latest_version() > before; }, 1h));
+    ASSERT_GT(world().now() - began, 30s);
+  }
+
+  uint64_t sheddings() { return cluster().marks()["node is slow, so it sheds some tiles"]; }
+
   std::optional<Error> put(uint64_t seq, uint64_t count, double flows = 1) {
     tensor::Entries entries(flows::kFlowModes);
     for (uint64_t i = 0; i < count; ++i) {
@@ -120,6 +135,18 @@ TEST_F(Stalls, ASlowNodeLosesItsWorkThoughItAloneHoldsABatch) {
                !state().catalog.needs_repair;
       },
       5min));
+}
+
+TEST_F(Stalls, OfTwoWorkersThatAreStarvedAlikeNeitherIsCalledSlow) {
+  ASSERT_NO_FATAL_FAILURE(await_a_refresh_on_two_workers(4000, 4000));
+  EXPECT_EQ(sheddings(), 0);
+  EXPECT_EQ(cluster().marks()["node keeps all others waiting, so it gets no tiles for s"], 0);
+}
+
+TEST_F(Stalls, AWorkerThatIsFarSlowerThanItsOnlyPeerTheRootIsCalledSlow) {
+  ASSERT_NO_FATAL_FAILURE(await_a_refresh_on_two_workers(200, 4000));
+  EXPECT_GT(sheddings(), 0);
+  EXPECT_GT(cluster().marks()["node keeps all others waiting, so it gets no tiles for s"], 0);
 }
 
 // journal/bugs/barred_holder_stops_versions.md
