@@ -60,14 +60,21 @@ def test_disabled_unit_test(program: str, name: str) -> None:
     assert subprocess.run(command, env=os.environ | {"TIDECP_EPISODES": "2"}, check=False).returncode == 0
 
 
-def bench(script: str, *arguments: object) -> str:
+def bench(script: str, *arguments: object, check: bool = True) -> str:
     command = ["./dev", "bench", script, *map(str, arguments)]
-    return subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
+    return subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=check).stdout
 
 
 def tidecp_bench(*arguments: object) -> str:
     command = [str(TIDECP), "bench", "--nodes", "1", *map(str, arguments)]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_shared_services_hide_no_better_optimum() -> None:
+    scene = ("--scenes", "holed", "--seeds", 774012, "--factors", "nonnegative", "--ahead", 2)
+    text = bench("creeping_fit", *scene, check=False)  # A miss ends it with 1. A crash prints no ratio.
+    assert float(re.findall(r"worst ([\d.]+)", text)[0]) >= 0.98, text
 
 
 @pytest.mark.usefixtures("at_scale")
