@@ -33,7 +33,7 @@ The figures are from the simulation, one run each. Its sparse cluster has 49 nod
 
 Surveys now count as the root's own work, so [a starved root](check-of-0.8.0.md#open-a-starved-root-is-taken-for-slow) is not barred for them. No test shows that.
 **It has a cost where only two nodes work.** The other is then compared with the root alone, most of whose work no longer counts. With one of three nodes killed, on a machine with a load of 300 to 400, a worker shed tiles and was barred in four runs of four.
-The one that we checked was not the root. It stayed, since a majority needed it, and every audit passed. One run of the code before had no bar. The root should not be the measure of the others.
+The one that we checked was not the root. It stayed, since a majority needed it, and every audit passed. One run of the code before had no bar. That is [mended](slow-nodes.md#the-root-as-the-measure-of-another), by counting all of the root's work when it is the measure.
 
 ## On real processes
 

@@ -355,3 +355,31 @@ The rows for `Core`, the first `Expiry`, the three waiting tests and the refresh
 Nor has this one. `VersionsResumeBeforeALostNodesOldBinsAreBack` failed for seed 5, since restoring the old periods had fetched all of their tiny files, and no copy followed. It wanted one copy. It now wants one restoring, which must not come before the versions either, at most one copy, and no heir that still lacks a file. Its seeds and times are the same.
 
 A third model then read those two groups of changes. `Saving` is as strict: a read says `recovering` while its node lacks files, so the test still fails if the files come before the versions, or never. The others only add assertions, or return to the default policy.
+
+## The last changes before 0.8.0
+
+A model that had written none of them read every changed or removed test from 722f9a4c to 0650b081.
+
+| Test | As strict? |
+|---|---|
+| `test_flows_with_no_pattern_until_it_is_full`, for two expected failures | Yes. The limits, ranks, hosts and first batches are the same. The old ones stopped at any refusal, and this one halves its batches and goes on. The case of three nodes now has 100 ports and not 1,000, and stops after 100 batches. Both cases passed one run, in 330 and 631 s. **The three nodes were not yet full** at batch 95, with 19M cells and a peak of 262 of 300 MiB. As before, nothing asserts that a batch was taken |
+| `test_no_restart_lets_a_full_node_take_more` | Yes. It moved unchanged, and must now pass. Not run here. Like the row above it needs `--issues-at-scale`, so CI guards neither fix |
+| `test_a_small_member_does_not_write_a_pin…` | It did not change. It bounds the rise of a peak, so the pages that a node now gives back at its start could have hidden a rise. They do not: the peak before the pin is 1.2 MiB above the resident size, and was 0.8. It then rose by 2.6 of the 10 allowed |
+| `test_each_version_keeps_the_promise`, for `creeping_optimum_is_missed` | Yes. It has the same scene and last batch, judges every version, recomputes the fit, and takes ten starts for five. Its first case now loads 56 batches and not 52. A build from before the fix fails that case. **It passed the other two** in one run, so they are not shown to guard the fix |
+| `test_hosts_rows_keep_up_with_a_stream` | Stricter. Seed 7131 must now meet 99%, and a new seed keeps the expected failure, with a floor of 98%. [The recorded run](bugs/K8.md) met the first with 99.0%, so it has no margin. Not run here |
+| `Expiry.TakesOneSweep…` | Yes. The assertions are the same, and both paths still run. The default policy now takes the one with a sweep |
+| `Core.HoldsOnlyStrongRows…` | Stricter, with 1e-5 for 5e-5 |
+| `RandomStore.ASearchGives…` | Yes. The half that went tested a function that is deleted |
+| `Prober`, `BacklogAfterAStream`, `RecoveryTraffic` | Yes. Their helpers changed for new cases. The old ones keep their scenes and bounds |
+
+**Two new expected failures** were read and not run. CI skips both. A crash, a failed audit or a missing figure raises another error than the expected one, so only the comparison can be excused. Their patterns match the benchmark's output.
+
+- `test_a_load_of_billions…` compares 10G entries with 500M, and not with 0.6.0. Any cause of a slow large load would fail it, such as spilling on a machine with too little memory.
+- `test_memory_peaks_within_a_tenth_of_0_7_0` has the right baseline of 28 bytes, but that is from another seed and 32 quiet cores. It says little on another machine.
+
+**Two rows had left the known issues.**
+
+- **Healthy nodes left out under a load: it stays out.** The row said that the mends had run only in the simulation. Since then the third run on 1,000 nodes left out only a starved machine, and the fourth nobody. That is two runs, and detours still multiply. The fourth never saw a version after its cut, which `minority_cut_stalls_versions` covers.
+- **A starved root: it is back.** Its fix rests on one pair of runs, and has no test. We ran nine nodes on one busy core and killed four, twice with the fix and twice without. Nobody was barred in any, so that shows nothing either way.
+
+The two tests of [two starved workers](slow-nodes.md#the-root-as-the-measure-of-another) and `test_shared_services_hide_no_better_optimum` are this reader's, and have had no second one.

@@ -37,3 +37,23 @@ The cluster computes in step, so it takes work away from a node that holds the o
 | Every link loses a few packets | Publishing slows. Above 64 nodes a stalled connection looks like a cut link, and may restart the computation. |
 | The leader has cut links, above 64 nodes | It stays while it has a sound majority, and steps down if it has none or loses packets. The nodes that it cannot reach answer 503, and lose their tiles. |
 | Links are cut, above 64 nodes | The computation restarts once, and goes round them. A node that no detour reaches may be left out only after a second restart. A node whose link to a batch's writer is cut turns to another writer after a few seconds. |
+
+## The root as the measure of another
+
+With two starved workers, the one that was not the root [was called slow](losing-a-machine.md#the-changes). A root's work in refreshes, checks, searches for patterns and surveys is not held against it, and so was not reported at all. But of two workers, the root is the only measure of the other.
+
+The real runs had three nodes on one busy core, and one was killed under a feed. The three builds ran side by side, with seeds 9103 and 9104. The simulation slows both workers alike during a refresh.
+
+| Design | Real runs with a false bar | Simulated, 1,000 and 2,000 times slower | 4,000 | 8,000 |
+|---|---|---|---|---|
+| The root's surveys do not count | 2 of 2 | Sheds, and at 2,000 is barred | Barred | Sheds |
+| They count, as in 0.7.0 | 2 of 2 | No verdict | Sheds | Barred |
+| **The root reports that work apart, and it counts when the root is the measure** | None, and no shedding | No verdict | No verdict | Sheds |
+
+**We took the surveys for the whole cause.** They only made it come sooner: in two less starved pairs of runs, a worker shed tiles only when they did not count. Refreshes had the same fault before.
+
+We did not build two other options. If such work counted on no node, nothing would find a slow node in a refresh. If the root were never the measure, nothing would find a slow one of two.
+
+The price is one more field in a report. A root of 0.7.0 does not send it, and is judged as before. At 8,000 a step takes 1.6 s, which is about a whole window. That is the likely cause of what is left, and we did not trace it.
+
+The tests are `Stalls.OfTwoWorkersThatAreStarvedAlikeNeitherIsCalledSlow` and `Stalls.AWorkerThatIsFarSlowerThanItsOnlyPeerTheRootIsCalledSlow`.

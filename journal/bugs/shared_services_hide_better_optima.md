@@ -28,4 +28,6 @@ So it is no fix, and was not kept. What it would cost real logs, which are crowd
 
 The bug is older than recruits: a build from before them had 0.9775 in the nonnegative run.
 
-**Test:** none yet. `./dev bench creeping_fit --scenes holed --seeds 774012 --factors nonnegative --ahead 2` plays the scene. In one run 2 of its 7 judged versions missed, with **0.9722** at worst.
+**Test:** `test_shared_services_hide_no_better_optimum` is expected to fail, with `--issues-at-scale`. `./dev bench creeping_fit --scenes holed --seeds 774012 --factors nonnegative --ahead 2` plays the scene. In one run 2 of its 7 judged versions missed, with **0.9722** at worst.
+
+**The miss depends on timing.** It did not show in the test's first run, nor in one more run of that command, whose worst was 0.9809. So a pass of that test proves no fix.
