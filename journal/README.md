@@ -40,7 +40,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [A refresh in few passes](few-passes.md)
 - [The 2% in 0.8.0](the-two-percent-in-0.8.0.md)
 - [Recruits, and looks that sweep](recruits.md)
-- [Why threads did not shorten a refresh](threads-of-a-refresh.md)
+- [Why threads did not shorten a refresh, and when a loop calls a helper](threads-of-a-refresh.md)
 
 ## The gate and the pace
 

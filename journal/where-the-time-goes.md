@@ -126,6 +126,66 @@ The same two commands, with the new seeds 930118 and 930117, on 29e4a275 and d00
 The median is 1.7 times 0.7.0's, against a target of 4, and seven tenths of the time is still background work. The host withheld 98 s of processor time from the last run.
 Memory is 29% above 0.7.0's by the medians. [With three threads](memory-of-a-load.md#with-patterns) it was 10 to 15%, all of it the patterns', and the rest has not been traced.
 
+### The release beside 0.7.0
+
+29e4a275 and 737b44ec ran in turn on 32 quiet cores, with the new seeds 880501 to 880503. The newer benchmark drove both, and every run passed its audit. The newer build has [the pool of helpers](threads-of-a-refresh.md).
+**These runs are smaller than the targets ask.** They time two hours of the window's eight, and nine nodes hold a third of the 300M. On one node 24 to 39% of 0.7.0's work was still owed when the load ended, against 6 to 10%, so the ratio over a whole turn may differ.
+
+| `tidecp bench --server PROGRAM` | | 0.7.0 | 737b44ec | Target |
+|---|---|---|---|---|
+| `--nodes 1 --window 300M --timed-hours 2` | Thousands of entries/s a core | 161, 191, 158 | 211, 250, 279: **1.55 times** | 4 times |
+| | Freshness p99, s | 0.78, 0.83, 0.80 | 0.83, 0.76, 0.76 | 1 |
+| | The preload, M entries/s | 5.4, 5.1, 5.4 | 7.4, 7.0, 5.0 | |
+| | Peak memory, bytes a nonzero | 14.8, 15.1, 15.2 | **19.3, 20.5, 19.6** | A tenth more |
+| | The same in the timed load | 13.6, 12.4, 9.9 | **18.2, 19.9, 19.0** | |
+| | Peak disk, bytes a nonzero | 12.7, 12.3, 12.3 | 12.7, 12.4, 12.7 | A tenth more |
+| `--nodes 9 --window 100M --timed-hours 2` | Thousands of entries/s a core | 101, 110, 99 | 169, 156, 123: **1.54 times** | 4 times |
+| | Freshness p99, s | 1.58, 1.22, 3.26 | 1.13, 1.16, **2.15** | 1.3 |
+| | Peak memory, bytes a nonzero | 46, 51, 42 | **58, 58, 55** | A tenth more |
+| | Peak disk, bytes a nonzero | 21.9, 22.4, 21.3 | 23.5, 24.2, 23.0 | A tenth more |
+| `--nodes 1 --preload 10M --rate 1M --seconds 25` | Freshness p99, s | 14.5, 14.1, 13.3 | 1.14, **3.22, 2.17** | 2 |
+| | Refusals | 800, 826, 662 | None | None |
+| The same on nine nodes | Freshness p99, s | 7.5, 7.3, 9.7 | **5.78, 2.81, 3.07** | 2 |
+| | Refusals | 0, 0, 400 | None | None |
+
+The ratios are of medians. Peak memory is 30% above 0.7.0's on one node, and 25% on nine. `bench/speed/workloads.py` and the ratio to 78933f4 were not measured.
+
+### The stages of the release
+
+This is one profile of 737b44ec over a whole turn of the window. Its four cores were shared with other programs, on a machine that was about five times oversubscribed. The node's own clock gave 3,030 ns an entry.
+
+    ./dev bench stages record FOLDER build/tidecp --window 300M --timed-hours 8 --rate 600k --nodes 1 --threads 4 --seed 880601
+
+| Stage | ns an entry | Estimated floor | What stands in the way |
+|---|---|---|---|
+| Full refreshes | 853 | 115 for these three rows | Eight hours had 11 refreshes. Passes over all cells are 763, and 269 of that is the lifts' solves of the hosts, each of which a sweep then repeats. The search on the core is only 57 |
+| Looks and checks | 195 | | Two thirds was drawing the core, in a profile at 80M. It is drawn afresh each time, and not kept up as cells come |
+| Catch-ups, and checks of hosts | 114 | | Most follow a refresh |
+| Patterns | 231 | None yet | They are new in 0.8.0 |
+| Surveys | 186 | 60 | [Their own page](one-pass-surveys.md) |
+| Apply and merge | 212 | 50 | Look-ups of labels and of earlier counts, which for late rows read files |
+| Rounds and flushes | 206 | 100 | A row is found and solved in rounds, and again in a flush |
+| HTTP, intake, delivery and readers | 190 | 70 | 400 readers are a fixed cost, which this low rate magnifies. No function is a tenth of it |
+| Saves | 110 | 50 | Cells are decoded from runs and encoded again as pages |
+| Wake-ups, the allocator and all else | 223 | 40 | System calls, of which futexes are the most |
+| **All** | **2,518** | **485** | Four times 0.7.0 would be about 1,550 by the node's clock |
+
+**The search costs 1,160 ns against 250, and nothing else is a tenth of the whole.** With a free search the node's clock would still show about 1,600.
+A fused sweep was not built. It could save only the repeated decoding and sifting, about a quarter of a refresh, which is under a tenth of the whole. Fewer lifts would save more.
+Versions stopped once in that run, for 55 s, so its p99 was 49 s. We did not trace why.
+
+### The highest rate
+
+`bench --window 300M --nodes 1 --threads 28 --timed-hours 6` ran once at each rate on 32 cores, with ef0fe62a's code and the seeds 880401 to 880406. The target is 10M entries/s at a p99 of 2 s.
+
+| Sent, M entries/s | Published | p50 and p99, s | Busy cores | Processor time that the host withheld, s |
+|---|---|---|---|---|
+| 4 | 3.99 | 0.53, 3.6 | 16.1 | 47 |
+| 6 | 4.96 | 13, 41 | 17.7 | 830 |
+
+The runs at 8, 5, 3 and 2M met a limit of 225 s that we had set too low, and gave no figures. From the first two the host also withheld 1,222 and 519 s.
+**So no rate above 1.5M/s has been shown to keep 2 s.** At the 4,070 ns an entry of the first row, 10M/s would need 41 cores.
+
 ## 0.8.0 on 48 machines
 
 Refreshes now make few passes, and each machine makes its own batches. **How much of the full size do 48 machines load in the half hour that is left for them, how fresh is the feed there, and what do a kill, a silent leader, a zone and a restart cost?** One machine holds a hundredth of that tensor, so it cannot say whether those costs are flat.
