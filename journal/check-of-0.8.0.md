@@ -75,6 +75,8 @@ The moments were drawn by chance, so we do not know how many kills fell between 
 
 ## Not checked
 
+These are the first recorder's gaps. [The second](#the-second-record) closed some.
+
 - The 2% while sealed files with kept slices expire or move. Seeds 8104, 8109 and 8112 sealed hours, but had only six refits between them, and we did not record whether those versions had files.
 - Full disks, TLS, lossy links and real power losses, but for the soak.
 - The 2% on tensors of over a few million cells, where the checks of the fit rest on samples, and against any refit but `verify`'s.
@@ -146,6 +148,43 @@ We also guessed wrongly that hours of 500,000 cells would be sealed. On three no
 | 90738e14 | 9005 | The upgrade from the real 0.7.0, and then kills and lost disks | 1,305 | 40 | 7 | Held |
 | 90738e14 | 9006 | 5 nodes, nonnegative | 1,726 | 44 | 11 | Held |
 | eedbb551 | 9007 | The soak on 9 nodes, 22 episodes | 10,996 | 497 | | Held. The worst of 8 refits was 0.9997 |
+
+## The record after the last fixes
+
+The product's code was frozen at 737b44ec, and one fix followed, 3295bd3a. The whole test suite ran beside most runs on 737b44ec, at a load of up to 320 on 32 cores. No run lost a batch, or gave a wrong sum, digest or factor. Two runs failed a check, and are explained below.
+
+| Commit | Seed | Run | Batches | Versions | Faults | Result |
+|---|---|---|---|---|---|---|
+| 3bc4bf3a | 9008 | 3 nodes of 3 threads, 3.6 million sealed cells, bursts | 1,480 | 177 | 10 | Held |
+| 3bc4bf3a | 9009 | 67 nodes, of which up to 33 fail at once | 509 | 13 | 5 | Held |
+| 3bcde81d | 9010 | Changes of retention and members, resumes, rot and lost majorities | 3,069 | 335 | 27 | The recorder was wrong: once retention had ended, it expected scans that had expired before. It now starts at `complete_from`. The rest held |
+| 737b44ec | 9010 | The same seed, whose faults differ since they follow the leader | 2,327 | 133 | 16 | Held. Retention did not end, so 9014 forces that |
+| 737b44ec | 9011 | `./dev bench exact_hours` with 75 real logs and 20 million entries | | | 1 | All 147 hours exact on five nodes, with 10,018 reads |
+| 737b44ec | 9012 | 3 nodes, meant to end retention, but starved | 511 | 18 | 1 | Held |
+| 737b44ec | 9013 | 3 nodes of 3 threads, 3.4 million sealed cells, bursts | 1,215 | 35 | 9 | Held. A version waited 87 s |
+| 737b44ec | 9014 | Retention ends, with a kill of each node in turn | 2,197 | 32 | 2 | **Not all were `up` within 150 s.** The rest held |
+| 737b44ec | 9014 | The same at a load of about 50, to find the cause | 1,523 | 117 | 8 | Held. All were up within 6 s of the last fault |
+| 737b44ec | 9015 | 5 nodes, nonnegative | 1,646 | 36 | 7 | Held |
+| 737b44ec | 9016 | The soak on 9 nodes, 13 episodes | 11,415 | 357 | | Held. The worst refit was 0.9997 |
+| 3295bd3a | 9017 | 3 nodes of 2 threads, 3.4 million sealed cells, bursts | 1,151 | 34 | 8 | **One of 12 scans had a victim too many.** The rest held |
+| 3295bd3a | 9017 | The same, with the scans checked at once as before, and again 25 s later | 1,211 | 51 | 9 | Held both times, so it does not show the cause |
+| 3295bd3a | 9018 | 5 nodes, mostly pauses and cuts | 1,443 | 54 | 14 | Held |
+| 3295bd3a | 9019 | The upgrade from the real 0.7.0, and then pauses, kills and old disks | 1,216 | 118 | 13 | Held |
+| 3295bd3a | 9020 | The soak on 9 nodes, 16 episodes | 7,290 | 137 | | Held. The worst refit was 0.9999 |
+
+The worst refit of these runs had 0.9994. Their traffic has no services that all components share, so they say nothing of [that miss](bugs/shared_services_hide_better_optima.md).
+
+**Seed 9014.** A restarted node is `joining` until the first version of a team that it is in. That version took 138 s, on nodes of one thread that had a fraction of a core. Batches got 429 for a long refresh meanwhile, and six full surveys of 6 to 15 s ran beside it.
+With more processor time the longest wait was 9.4 s, though the tensor was then under a third as large. So starvation is the likely cause, and we changed nothing. Whether surveys should give way to a version that has waited so long is open.
+
+**Seed 9017.** The last batches moved the window while a full survey ran, and another followed 3.6 s later. The recorder took the first list whose `surveyed_batches` was its `batches`, and that figure says nothing of the window.
+We then made it happen with no fault: a scanner had a new victim in each hour, and the window held three. In each of five expiries, the list kept the expired victim for 0.6 to 1.0 s with those two figures equal, and was then exact.
+So a finding's counts lag an expiry until the next full survey, and a client cannot see that from the reply. It is listed as a known issue. Giving the reply the survey's window would mend it, but came after the freeze.
+
+**The scripts again.** All 305 ran on 737b44ec, the 20 above with their new step, and 300 held. Those include `known_good_changes_unseat_leader` and `full_cluster_expires_in_a_pause`, unchanged.
+One more did not find its logs from our copy of the folder, and held on 3295bd3a, as did the seven of `wide`. The other four are as in the table: the monitor, `k21`, and the two whose state does not arise.
+
+**Not checked by this recorder:** full disks and memory limits, power losses and lossy links but for the soak, backups, over 6 million cells, and whether a pattern's or a similar host's score is right. It does not prove that a finding which went from `false` to `new` had new targets, but only that it had an event.
 
 ## The package, and an upgrade by the changelog
 
