@@ -190,7 +190,7 @@ One more did not find its logs from our copy of the folder, and held on 3295bd3a
 
 The package was unpacked outside the checkout, and its program ran the README's commands, about 30 of the manual's, the Python client, a backup and restore, `demo`, and `bench` on three nodes with one killed. All nodes shared three busy cores.
 
-**On the first try the README's commands listed no findings, and exported no components.** The first batch of `ingest` is empty, so the first version was too, and the next took 20 s where the commands waited 5. They now wait for up to five minutes while the latest version is empty. On 737b44ec they all gave the right answers.
+**On the first try the README's commands listed no findings, and exported no components.** The first batch of `ingest` is empty, so the first version was too, and the next took 20 s where the commands waited 5. They now wait for up to five minutes while the latest version is empty. On 737b44ec and f46ee5b9 they all gave the right answers.
 
 For the upgrade, three nodes of the real 0.7.0 had TLS, named tokens, a triaged finding, sealed hours and a history. That release's `ingest --follow` sent a log that grew by up to 10,000 rows a second, from 17 million, while a client read.
 
@@ -198,8 +198,9 @@ For the upgrade, three nodes of the real 0.7.0 had TLS, named tokens, a triaged 
 |---|---|---|---|---|
 | 722f9a4c, right after the load | 71011 | Exact | 0 of 656 | 11.4 s, probably in the first node's hand-over, which took as long and was all 0.7.0's; 2.7 s |
 | 737b44ec, from the package | 82217 | Exact | 0 of 441 | 5.3 s as 0.8.0 took over; 4.1 s as `ingest` was restarted; 3.7 s after the first node stopped |
+| f46ee5b9, from the package, while the other checks shared its cores | 93319 | Exact | 0 of 435 | 5.0 s as 0.8.0 took over; 2.3 s |
 
-Both times the new `ingest` went on from the old one's cursor, the triage stayed, and a revoked token stayed revoked. The package was not installed, so its scripts and systemd's unit did not run here.
+Each time the new `ingest` went on from the old one's cursor, the triage stayed, and a revoked token stayed revoked. The package was not installed, so its scripts and systemd's unit did not run here.
 
 `hunt_accuracy` on the new seeds 9941 to 9943 listed 191 of 192 attacks, where 0.6.0's manual had all 192 on others. It missed one slow beacon, which it listed with `--days 1`. We did not run 0.7.0 on these seeds.
 
