@@ -5,6 +5,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 ## Where the time goes
 
 - [Where the time goes](where-the-time-goes.md)
+- [Four billion nonzeros on 1,000 nodes](four-billion-on-1000-nodes.md)
 - [A rehearsal on 1,000 nodes](rehearsal-on-1000-nodes.md)
 - [What bounds one machine](one-machine.md)
 - [The work of a core in 0.6.0](work-per-core.md)
