@@ -2,6 +2,6 @@
 
 namespace tidecp {
 
-constinit const Protocol kProtocol{.oldest = 7, .newest = 8};
+constinit const Protocol kProtocol{.oldest = 8, .newest = 9};
 
 }  // namespace tidecp

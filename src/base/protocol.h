@@ -17,10 +17,11 @@ struct Protocol {
 };
 
 // What a release added is sent or written only once the whole cluster has reached its level. No
-// node works below level 7, but the records of an old log keep the effect that they had there.
+// node works below level 8, but the records of an old log keep the effect that they had there.
 inline constexpr uint32_t kLevel6 = 6;  // Release 0.6.0.
 inline constexpr uint32_t kLevel7 = 7;  // Release 0.7.0.
 inline constexpr uint32_t kLevel8 = 8;  // Release 0.8.0.
+inline constexpr uint32_t kLevel9 = 9;  // Release 0.8.1.
 
 // It has a file of its own, which the tests replace to get a build of the next level.
 extern const Protocol kProtocol;

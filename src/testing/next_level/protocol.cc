@@ -4,6 +4,6 @@
 
 namespace tidecp {
 
-constinit const Protocol kProtocol{.oldest = 8, .newest = 9};
+constinit const Protocol kProtocol{.oldest = 9, .newest = 10};
 
 }  // namespace tidecp

@@ -4,6 +4,6 @@
 
 namespace tidecp {
 
-constinit const Protocol kProtocol{.oldest = 7, .newest = 7};
+constinit const Protocol kProtocol{.oldest = 8, .newest = 8};
 
 }  // namespace tidecp

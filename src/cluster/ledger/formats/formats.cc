@@ -9,10 +9,12 @@ namespace {
 constexpr uint32_t kOldestFormat = 2;
 
 // From level 6 on, a format has the number of its level, and only adds records and books.
-constexpr uint32_t kFormat = kLevel8;
+constexpr uint32_t kFormat = kLevel9;
 
 uint32_t level_of(const Record& record) {
   static const size_t last_of_level7 = Record(Imprint{}).index();
+  static const size_t last_of_level8 = Record(EndSession{}).index();
+  if (record.index() > last_of_level8) return kLevel9;
   const auto* grant = std::get_if<Grant>(&record);
   const bool is_new = record.index() > last_of_level7 || (grant && grant->token.is_limited());
   return is_new ? kLevel8 : kLevel7;
