@@ -41,8 +41,7 @@ Leader::Leader(Replica& replica)
   // This also puts the founders into the log, so that later nodes need no other source for them.
   if (mandate_ || seats_due_) grant_seats(mandate_.value_or(Mandate()));
   if (replica_.log.cluster() == 0 || resumes) {
-    const bool is_copy = resumes && kProtocol.newest >= kLevel8 &&
-                         has_left_its_place(before, replica_.log.members());
+    const bool is_copy = resumes && has_left_its_place(before, replica_.log.members());
     append(Founding{is_copy ? (replica_.random() | 1) << 1 : replica_.random() | 1});
   }
   if (replica_.log.last().index < first_index_) append(Noop{});

@@ -19,8 +19,6 @@ constexpr bool is_unsure(Key port) { return port.low >= kUnsureOffset; }
 constexpr Key plain_port(Key port) { return {0, port.low % kUnsureOffset}; }
 constexpr Key unsure_port(Key port) { return {0, plain_port(port).low + kUnsureOffset}; }
 
-inline bool has_unsure(std::span<const Key> ports) { return std::ranges::any_of(ports, is_unsure); }
-
 // The port labels that a batch may hold.
 enum class Ports : uint8_t { kPlain, kWithUnsure };
 

@@ -1,7 +1,5 @@
 #include "node/batch_service.h"
 
-#include "flows/unsure.h"
-
 namespace tidecp::node {
 namespace {
 
@@ -40,9 +38,6 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
     if (move) move->taken_after = ledger_.state().latest_version();
     return std::pair(window_.matters(), ledger_.state().founding.settings->schema);
   });
-  if (schema.is_flows() && flows::has_unsure(entries.keys[flows::kPort])) {
-    env_.locked([&]() LOCKED { readiness_.insist_on_upgrade("unsure rows", kLevel8); });
-  }
   const uint32_t rows_digest =
       schema.are_bins(entries.keys.back()) ? 0 : intake::digest_rows(entries);
   schema.bin_times(entries.keys.back());

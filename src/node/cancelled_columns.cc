@@ -25,11 +25,10 @@ CancelledColumns::CancelledColumns(net::Rpc& rpc, std::function<Columns(Version)
 }
 
 std::shared_ptr<const CancelledColumns::Columns> CancelledColumns::get(
-    const versions::Location& location, absl::FunctionRef<Columns()> find, bool may_ask) {
+    const versions::Location& location, absl::FunctionRef<Columns()> find) {
   return flights_.get(location.version, [&] {
     const NodeId merger = location.merger().value_or(rpc_.self());
-    if (!may_ask || merger == rpc_.self() || location.is_away(merger) ||
-        rpc_.is_unreachable(merger))
+    if (merger == rpc_.self() || location.is_away(merger) || rpc_.is_unreachable(merger))
       return find();
     try {
       return rpc_.call(merger, AskCancelled{location.version}, kPatience);

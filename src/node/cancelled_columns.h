@@ -16,10 +16,9 @@ class CancelledColumns {
   // `for_peer` answers another node, and may wait.
   CancelledColumns(net::Rpc& rpc, std::function<Columns(Version)> for_peer);
 
-  // Calls `find` if this node is the merger, or that gives no answer. One of release 0.7.0 may not
-  // be asked.
+  // Calls `find` if this node is the merger, or that gives no answer.
   std::shared_ptr<const Columns> get(const versions::Location& location,
-                                     absl::FunctionRef<Columns()> find, bool may_ask);
+                                     absl::FunctionRef<Columns()> find);
 
  private:
   net::Rpc& rpc_;

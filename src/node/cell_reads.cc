@@ -179,7 +179,7 @@ CellReads::Found CellReads::find(const std::vector<std::vector<Key>>& among, siz
     CellMerger merger(limit, after.has_value(), state.founding.settings->schema.is_flows());
     merger.add(replies);
     twins.only = {merger.choose()};
-    if (!twins.only.value.empty() && state.roster.protocol() >= kLevel8) {
+    if (!twins.only.value.empty()) {
       had_twins = true;
       twins.version = *version;
       if (read(twins, deadline, replies) != version) continue;

@@ -109,11 +109,6 @@ bool ClusterService::promote() {
     readiness_.await_quorum();
     ledger_.confirm();
     if (!ledger_.state().trial.is_trial()) return false;
-    if (ledger_.state().roster.protocol() < kLevel8) {
-      throw Error(Code::kConflict,
-                  "a member last ran an earlier release: start it with this one, or replace or "
-                  "remove it");
-    }
     ledger_.propose(
         ledger::Promote{ledger_.consensus().middle_wall_seconds().value_or(env_.wall_seconds())});
     return true;

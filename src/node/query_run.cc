@@ -35,8 +35,6 @@ bool lists_every_cell(const query::Query& query, const serve::View& view) {
 
 void check_ends(const query::Ends& ends, const ledger::State& state, const query::Policy& policy) {
   constexpr size_t kRangeBytes = 15;  // In a request, of which each worker gets its own.
-  if (!ends.sets.empty() && state.roster.protocol() < kLevel8)
-    throw Error(Code::kConflict, "queries take sites and tags once every node has been upgraded");
   size_t ranges = 0;
   for (const flows::KeyRanges& set : ends.sets) ranges += set.all().size();
   if (const size_t nodes = state.work.workers->size();
@@ -84,8 +82,6 @@ QueryRun::Outcome QueryRun::run(std::shared_ptr<const serve::View> view,
 std::shared_ptr<const serve::View> QueryRun::run_several(std::shared_ptr<const serve::View> view,
                                                          const serve::QueryService::Plan& plan,
                                                          Asker asker) try {
-  if (state_.roster.protocol() < kLevel8)
-    throw Error(Code::kConflict, "this needs every node to be upgraded first");
   view_ = std::move(view);
   prepare(state_.latest_version(), plan);
   if (const Version held = hold(); held != view_->info().version) prepare(held, plan);

@@ -76,8 +76,7 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
       try {
         return gather(least, plan, order, effort);
       } catch (const Error& error) {
-        const auto protocol = locked(env_, [&]() LOCKED { return state_.roster.protocol(); });
-        if (error.code() != Code::kTooLarge || !limit || protocol < kLevel8) throw;
+        if (error.code() != Code::kTooLarge || !limit) throw;
       }
       first_rows = std::max(*limit, std::min(kUsualRows, policy().most_rows / 4));
       return gather(least, plan, order, effort, first_rows);

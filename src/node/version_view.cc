@@ -151,8 +151,7 @@ std::vector<serve::Profile> VersionView::top_of_all(size_t k) const {
 
 std::vector<bool> VersionView::cancelled() const {
   return *locked(env_, [&]() LOCKED {
-    const bool may_ask = reads_.site().ledger.state().roster.protocol() >= kLevel8;
-    return reads_.cancelled().get(location_, [this] { return find_cancelled(); }, may_ask);
+    return reads_.cancelled().get(location_, [this] { return find_cancelled(); });
   });
 }
 

@@ -99,7 +99,7 @@ void Reader::fetch_directly(const Receipt& receipt, std::span<Piece> pieces) {
 
 // A reader that wants half of what it would decode gains nothing from another's decoding.
 void Reader::share_decoding(const Receipt& receipt, std::span<Piece> pieces) {
-  if (!rpc_.topology().is_wide(receipt.width) || site_.state().roster.protocol() < kLevel8) return;
+  if (!rpc_.topology().is_wide(receipt.width)) return;
   std::vector<Piece*> shared;
   for (const auto& [segment, its] : unread_by_segment(pieces)) {
     uint64_t bytes = 0;

@@ -469,39 +469,6 @@ def test_events_and_large_findings_keep_to_the_sites(secured: Secured) -> None:
     assert north.findings(host="11.128.0.0/9") == []
 
 
-@pytest.mark.previous
-def test_no_token_has_limits_until_every_node_knows_of_them(tmp_path: Path) -> None:
-    keys = make_keys(tmp_path / "keys")
-    flags = ("--credentials", keys, "--rank", 2, "--threads", 1)
-    with closing(Cluster(PREVIOUS, tmp_path / "cluster", 3, flags, transport_for(keys, "admin"))) as cluster:
-        cluster.up()
-        url = cluster.urls[0]
-        requests = (
-            ("POST", "tokens/ann?role=read&site=a", None),
-            ("POST", "tokens/bo?role=read&until=1d", None),
-            ("PUT", "networks", TABLE),
-        )
-
-        def send(method: str, path: str, body: str | None) -> Reply:
-            return cluster.transport.request(method, f"{url}/v1/{path}", body)
-
-        for node in cluster.nodes:
-            kill([node], signal.SIGTERM)
-            node.argv[0] = str(TIDECP)
-            node.start()
-            cluster.await_repair()
-            if node is cluster.nodes[1]:
-                assert all(
-                    (it.status, "upgraded" in it.text) == (503, True) for it in itertools.starmap(send, requests)
-                )
-                assert put(cluster, "p/0?site=a", calls("10.0.0.1")).status == 200
-                assert "Nodes" in tidecp(
-                    "status", "--url", url, "--ca-file", keys / "ca.pem", "--token-file", keys / "admin.token"
-                )
-        eventually("protocol 8", lambda: int(cluster.describe()["protocol"]) >= 8)
-        assert [ask(cluster, method, f"/v1/{path}", body).status for method, path, body in requests] == [200] * 3
-
-
 @pytest.fixture
 def upgraded(tmp_path: Path) -> Iterator[Cluster]:
     """The release before has stored north.csv and south.csv, both under the usual sensor."""

@@ -1,16 +1,9 @@
 """The hosts of a site that has too many subnets, in findings and through an upgrade."""
 
-import signal
-from contextlib import closing
-from pathlib import Path
-
-import pytest
-
-from promises.nemesis import Cluster, eventually, kill
-from promises.transport import Reply, Transport
+from promises.nemesis import Cluster, eventually
+from promises.transport import Reply
 from promises.workload import FIRST_HOUR, HEADER
-from support.access import PREVIOUS
-from support.trial import TIDECP, StartCluster
+from support.trial import StartCluster
 from tidecp import Client
 
 FLOOD = [f"fd00:0:0:{subnet:x}::1,2001:db8::1,443" for subnet in range(65_535)]  # It takes every number.
@@ -49,24 +42,3 @@ def test_a_filter_by_any_network_misses_none_of_their_findings(start_cluster: St
         assert len(client.findings(kind="port_scan", hide=f"{network}@north")) == total, network
     client.add_known_good("fd77:1::/48@north")
     eventually("the scan to end", lambda: not client.findings(kind="port_scan"))
-
-
-@pytest.mark.previous
-def test_they_wait_for_the_last_upgrade_and_a_resend_from_before_it_is_one(tmp_path: Path) -> None:
-    with closing(Cluster(PREVIOUS, tmp_path, 3, ("--rank", 2, "--threads", 1), Transport())) as cluster:
-        cluster.up()
-        store(cluster, 0, FLOOD)
-        rows = ["fd77:1::5,192.0.2.1,22"]
-        put(cluster, 1, rows)  # Release 0.7.0 stores it with no site. This code refuses it at that protocol.
-        for node in cluster.nodes:
-            kill([node], signal.SIGTERM)
-            node.argv[0] = str(TIDECP)
-            node.start()
-            cluster.await_repair()
-            if node is cluster.nodes[0]:
-                refusal = put(cluster, 2, ["fd77:1::6,192.0.2.1,22"])
-                assert (refusal.status, "upgraded" in refusal.text) == (503, True)
-        store(cluster, 1, rows)
-        assert put(cluster, 1, ["fd77:1::7,192.0.2.1,22"]).status == 409
-        version = store(cluster, 2, ["fd77:1::6,192.0.2.1,22"])
-        assert Client(cluster.urls).query(port=22, group_by=[], min_version=version).rows[0]["count"] == 2

@@ -15,11 +15,10 @@ from promises.transport import Transport
 from promises.workload import FIRST_HOUR, HEADER, Workload
 from support.browser import start_browser
 from support.machines import Machines, machines_in, reboot
-from support.trial import TIDECP, run, tidecp
+from support.trial import run, tidecp
 from tidecp import Client, Error
 
 ROW = {"src": ["192.0.2.1"], "dst": ["192.0.2.2"], "port": [80], "ts": [FIRST_HOUR]}
-PREVIOUS = TIDECP.with_name("tidecp_previous")
 
 
 @pytest.fixture
@@ -28,26 +27,24 @@ def machines(tmp_path: Path) -> Iterator[Machines]:
         yield made
 
 
-def found_alone(machines: Machines, program: Path = TIDECP) -> Node:
+def found_alone(machines: Machines) -> Node:
     (node,) = machines.peers(1)
-    node.argv[0] = str(program)
     node.start()
     tidecp("init", "--url", node.url)
     machines.await_up([node])
     return node
 
 
-def backed_up(machines: Machines, program: Path = TIDECP) -> tuple[Node, Path]:
-    live, backup = found_alone(machines, program), machines.folder / "backup"
+def backed_up(machines: Machines) -> tuple[Node, Path]:
+    live, backup = found_alone(machines), machines.folder / "backup"
     machines.publish(live, "early")
     tidecp("backup", "--url", live.url, backup)
     return live, backup
 
 
-def copy_of(machines: Machines, live: Node, program: Path = TIDECP) -> Node:
+def copy_of(machines: Machines, live: Node) -> Node:
     kill([live], signal.SIGTERM)
     (copy,) = machines.peers(1, "--moved")
-    copy.argv[0] = str(program)
     shutil.copytree(live.folder, copy.folder)
     start([live, copy])
     machines.resume([copy])
@@ -200,33 +197,6 @@ def test_a_client_of_two_unrelated_clusters_stops(machines: Machines, tmp_path: 
     assert machines.publish(nodes[0], "late") == {"late"}
     machines.publish(nodes[1], "late")
     assert len(Client(nodes[1].url).query(src=["192.0.2.1"])) == 1
-
-
-@pytest.mark.previous
-def test_a_copy_from_before_the_upgrade_stays_live_and_gets_nothing_of_its_originals(machines: Machines) -> None:
-    live, backup = backed_up(machines, PREVIOUS)
-    copy = copy_of(machines, live, PREVIOUS)
-    machines.publish(copy, "copied")
-    assert "may still be running" in refusal("backup", "--url", copy.url, backup)
-    for node in live, copy:
-        kill([node], signal.SIGTERM)
-        node.argv[0] = str(TIDECP)
-        node.start()
-        assert "late" in machines.publish(node, "late")
-    assert "may still be running" in refusal("backup", "--url", copy.url, backup)
-    assert "different clusters" in refusal("status", "--url", f"{copy.url},{live.url}")
-    tidecp("backup", "--url", live.url, backup)
-
-
-@pytest.mark.previous
-def test_a_restore_into_an_earlier_release_must_take_over(machines: Machines) -> None:
-    live, backup = backed_up(machines, PREVIOUS)
-    target = found_alone(machines, PREVIOUS)
-    assert live.url in refusal("restore", "--take-over", "--url", target.url, backup)
-    kill([live])
-    assert "--take-over" in refusal("restore", "--url", target.url, backup)
-    tidecp("restore", "--take-over", "--url", target.url, backup)
-    assert machines.publish(target, "late") == {"early", "late"}
 
 
 def test_only_an_admin_promotes_and_a_suspended_token_stops_no_sender(machines: Machines, tmp_path: Path) -> None:

@@ -2,7 +2,6 @@
 
 import json
 import os
-import signal
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from promises.nemesis import eventually, kill, start
+from promises.nemesis import eventually
 from promises.transport import Transport
 from support.machines import Machines, machines_in
-from support.trial import TIDECP, StartCluster, tidecp
+from support.trial import TIDECP, StartCluster
 
 PREVIOUS = Path(os.environ.get("TIDECP_PREVIOUS", TIDECP.with_name("tidecp_previous")))
 HEADER = "ts,td,sa,da,sp,dp,pr,flg,ipkt\n"
@@ -115,23 +114,3 @@ def test_a_log_follows_one_that_the_last_release_sent(start_cluster: StartCluste
     found = stored(cluster.transport, cluster.urls[0])
     assert (found["10.0.1.1"], found["10.0.4.1"][0]) == ((20, 0), TUNNELS)
     assert found["10.0.4.1"][1] <= TUNNELS
-
-
-@pytest.mark.previous
-def test_unsure_rows_are_named_and_kept_back_until_the_upgrade(machines: Machines, tmp_path: Path) -> None:
-    (node,) = machines.peers(1)
-    node.argv[0] = str(PREVIOUS)
-    start([node])
-    tidecp("init", "--url", node.url)
-    machines.await_up([node])
-    path = log(tmp_path / "a.csv", range(5))
-    done = ingest(TIDECP, node.url, path)
-    assert done.returncode == 1
-    assert "6 of its next 31 entries are unsure" in done.stderr
-    assert "10.0.2.1 to 10.0.0.1 port 80" in done.stderr
-    kill([node], signal.SIGTERM)
-    node.argv[0] = str(TIDECP)
-    start([node])
-    eventually("the rest of the log", lambda: ingest(TIDECP, node.url, path).returncode == 0)
-    wanted = {"10.0.1.1": (5, 0), "10.0.2.1": (0, 5), "10.0.3.1": (0, 1), "10.0.4.1": (TUNNELS, 0)}
-    assert stored(machines.transport, node.url) == wanted

@@ -7,7 +7,7 @@ from promises.nemesis import Node, eventually, kill, start
 from promises.workload import FIRST_HOUR, HEADER
 from support.machines import Machines
 from support.memory import hosts
-from support.trial import TIDECP, publish, tidecp
+from support.trial import TIDECP, publish
 from support.upgrade import PREVIOUS, found, upgrade
 from support.upgrade import machines as machines
 
@@ -16,20 +16,7 @@ from support.upgrade import machines as machines
 def test_a_founder_of_this_release_leaves_the_cluster_at_the_level_of_the_others(machines: Machines) -> None:
     nodes = found(machines, [TIDECP, PREVIOUS, PREVIOUS])
     machines.publish(nodes[1], "early")
-    assert machines.describe(nodes[0])["protocol"] == 7
-
-
-@pytest.mark.previous
-def test_unsure_rows_wait_for_the_last_upgrade(machines: Machines) -> None:
-    nodes = found(machines, [TIDECP, TIDECP, PREVIOUS])
-    machines.publish(nodes[0], "early")
-    url, body = f"{nodes[0].url}/v1/batches/p/0?unsure=true", f"{HEADER}\n10.0.0.1,10.0.0.2,65616,{FIRST_HOUR},1\n"
-    refusal = machines.transport.request("PUT", url, body)
-    assert (refusal.status, refusal.json()["error"]) == (503, "unsure rows need every node to be upgraded first")
-    for node in nodes:  # Each reads the rows of the other release.
-        assert '"count": 0' not in tidecp("query", "--url", node.url, "--total", "--json")
-    upgrade(machines, nodes, nodes[2])
-    eventually("the batch", lambda: machines.transport.request("PUT", url, body).status == 200)
+    assert machines.describe(nodes[0])["protocol"] == 8
 
 
 def pin_a_new_version(machines: Machines, node: Node) -> str:

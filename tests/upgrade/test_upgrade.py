@@ -145,9 +145,9 @@ def test_that_search_waits_for_a_limit_that_holds_it_and_reads_go_on(
 
 
 @pytest.mark.previous
-@pytest.mark.skipif("TIDECP_PREVIOUS" not in os.environ, reason="only the real 0.7.0 works at protocol 6")
-def test_a_cluster_that_still_runs_at_protocol_6_is_refused_until_all_its_nodes_stop(tmp_path: Path) -> None:
-    with tarfile.open(RELEASED / "0.6.0.tar.xz") as packed:
+@pytest.mark.skipif("TIDECP_PREVIOUS" not in os.environ, reason="only the real 0.8.0 works at protocol 7")
+def test_a_cluster_that_still_runs_at_protocol_7_is_refused_until_all_its_nodes_stop(tmp_path: Path) -> None:
+    with tarfile.open(RELEASED / "0.7.0.tar.xz") as packed:
         packed.extractall(tmp_path / "released")
     with machines_in(tmp_path) as machines:
         *running, last = nodes = machines.peers(3, "--moved")
@@ -158,14 +158,14 @@ def test_a_cluster_that_still_runs_at_protocol_6_is_refused_until_all_its_nodes_
             node.argv[0] = str(PREVIOUS)
         start(running)
         machines.resume(running)
-        machines.publish(running[0], "old")
+        machines.publish(running[0], "old", to_trial=True)
         last.start()
-        eventually("the refusal", lambda: "still runs at protocol 6" in last.log.read_text())
+        eventually("the refusal", lambda: "still runs at protocol 7" in last.log.read_text())
         kill([last])
-        machines.publish(running[0], "undisturbed")
+        machines.publish(running[0], "undisturbed", to_trial=True)
         kill(running)
         for node in running:
             node.argv[0] = last.argv[0]
         start(running)
-        assert machines.publish(running[0], "new") >= {"old", "undisturbed", "new"}
-        assert machines.describe(running[0])["protocol"] == 8
+        assert machines.publish(running[0], "new", to_trial=True) >= {"old", "undisturbed", "new"}
+        assert machines.describe(running[0])["protocol"] == 9

@@ -99,7 +99,7 @@ void Admitter::gather_after(std::span<const ledger::Offer> admitted) {
   for (const ledger::Offer& offer : admitted) entries += offer.entries();
   if (entries >= version_entries() * 7 / 8) return;
   const std::optional<Time> due = pace_.foreseen_admission(freshness());
-  if (admitted.empty() || !due || ledger_.state().roster.protocol() < kLevel8) return;
+  if (admitted.empty() || !due) return;
   gathering_.begin(admitted, *due, version_entries() / 2, freshness() / 4);
 }
 

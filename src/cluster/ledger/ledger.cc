@@ -27,21 +27,22 @@ Time Ledger::deadline() const { return env_.now() + 3s + 10ms * state_.roster.me
 Bytes Ledger::encode(const Record& record) const {
   if (const auto* charter = std::get_if<Charter>(&record))
     return encode_record(record, charter->protocol);
-  if (std::holds_alternative<Convert>(record)) return encode_record(record, kLevel8);
+  if (const auto* convert = std::get_if<ConvertTo>(&record))
+    return encode_record(record, convert->level);
   if (state_.awaits_conversion() && !std::holds_alternative<Renumber>(record))
     throw Error(Code::kUnavailable, "the folders of an earlier release are yet to be converted");
   return encode_record(record, state_.roster.protocol());
 }
 
-// Nodes of 0.7.0 speak both with this one and with 0.6.0, and would end at the record.
+// Nodes of 0.8.0 speak both with this one and with 0.7.0, and would end at the record.
 void Ledger::convert() {
   const auto members = std::views::values(state_.roster.members);
-  if (std::ranges::count(members, kLevel7, &Member::protocol) == 0 ||
-      consensus_.oldest_protocol() >= kLevel8) {
-    propose(Convert{});
+  if (std::ranges::count(members, kLevel8, &Member::protocol) == 0 ||
+      consensus_.oldest_protocol() >= kLevel9) {
+    propose(ConvertTo{kLevel9});
   } else if (state_.awaits_conversion()) {
     env_.die(fmt::format(
-        "the cluster still runs at protocol {}: finish its upgrade to 0.7.0 first, or stop every "
+        "the cluster still runs at protocol {}: finish its upgrade to 0.8.0 first, or stop every "
         "node and start them all with this release",
         state_.roster.protocol()));
   }

@@ -74,6 +74,6 @@ using Record =
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
                  Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
                  RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks, ClaimSensor, StampSensors,
-                 Convert, RevisePatterns, BeginSession, EndSession>;
+                 Convert, RevisePatterns, BeginSession, EndSession, ConvertTo>;
 
 }  // namespace tidecp::ledger

@@ -36,8 +36,12 @@ void Roster::apply(const Entry& /*entry*/, const Relieve& relieve) {
   if (Relief& relief = relieved[relieve.node]; relief != Relief::kStopping) relief = relieve.relief;
 }
 
+void Roster::apply(const Entry& entry, const ConvertTo& convert) {
+  if (entry.state.founding.settings && protocol() + 1 < convert.level) raise_to(convert.level);
+}
+
 void Roster::apply(const Entry& entry, const Convert& /*convert*/) {
-  if (entry.state.awaits_conversion()) raise_to(kLevel8);
+  apply(entry, ConvertTo{kLevel8});
 }
 
 void Roster::apply(const Entry& entry, const Raise& /*raise*/) {

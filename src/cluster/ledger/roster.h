@@ -37,8 +37,13 @@ struct Relieve {
   Relief relief = Relief::kNone;
 };
 
-// Brings a ledger that is below level 7 to level 8, although a member may never boot again. It is
-// the first record that this release adds to the log of such folders.
+// Brings a ledger that is two or more levels behind to this one, although a member may never boot
+// again. It is the first record that a release adds to the log of such folders.
+struct ConvertTo {
+  uint32_t level = 0;
+};
+
+// With this, 0.8.0 brought a ledger that was below level 7 to level 8.
 struct Convert {};
 
 // With this, 0.6.0 and 0.7.0 brought the folders of a release up to 0.4.0 to level 6. It has no
@@ -79,6 +84,7 @@ struct Roster {
   void apply(const Entry& entry, const Boot& boot);
   void apply(const Entry& entry, const Leave& leave);
   void apply(const Entry& entry, const Relieve& relieve);
+  void apply(const Entry& entry, const ConvertTo& convert);
   void apply(const Entry& entry, const Convert& convert);
   void apply(const Entry& entry, const Raise& raise);
   void apply(const Entry& entry, const Locate& locate);

@@ -42,9 +42,9 @@ struct State {
   // The first that any book has.
   Flaw flaw() const;
 
-  // Whether release 0.6.0 or an earlier one left it so. A new cluster has no level either, until
+  // Whether release 0.7.0 or an earlier one left it so. A new cluster has no level either, until
   // its Charter gives it that of its founders.
-  bool awaits_conversion() const { return founding.settings && roster.protocol() < kLevel7; }
+  bool awaits_conversion() const { return founding.settings && roster.protocol() < kLevel8; }
 
   // Null before the first version.
   const Published* latest() const { return versions.latest(); }

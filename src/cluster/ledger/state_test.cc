@@ -440,10 +440,10 @@ TEST_F(StateTest, ASnapshotGoesOnLikeTheOriginal) {
 }
 
 TEST_F(StateTest, ASnapshotHasTheFormatOfItsLevel) {
+  EXPECT_EQ(encode_snapshot(state_).front(), 9);
+  state_.roster.members.at(2).protocol = 8;
   EXPECT_EQ(encode_snapshot(state_).front(), 8);
-  state_.roster.members.at(2).protocol = 7;
-  EXPECT_EQ(encode_snapshot(state_).front(), 7);
-  EXPECT_THROW(encode_record(Promote{}, 7), Error);
+  EXPECT_THROW(encode_record(ConvertTo{}, 8), Error);
 }
 
 TEST_P(AtLevel, AnOldLedgerIsConvertedWholeWithoutItsAbsentMembers) {
@@ -465,10 +465,15 @@ TEST_P(AtLevel, AnOldLedgerIsConvertedWholeWithoutItsAbsentMembers) {
   EXPECT_TRUE(wire::encode(reopened) == wire::encode(state_));
 }
 
-TEST_F(StateTest, AClusterAtLevel7IsNotConverted) {
+TEST_F(StateTest, OnlyAClusterThatIsTwoLevelsBehindIsConverted) {
+  state_.roster.members.at(2).protocol = kLevel8;
+  apply(ConvertTo{kLevel9});
+  EXPECT_EQ(state_.roster.protocol(), kLevel8);
   state_.roster.members.at(2).protocol = kLevel7;
   apply(Convert{});
   EXPECT_EQ(state_.roster.protocol(), kLevel7);
+  apply(ConvertTo{kLevel9});
+  EXPECT_EQ(state_.roster.protocol(), kLevel9);
 }
 
 TEST(Roster, TheProtocolIsThatOfTheOldestMember) {

@@ -48,8 +48,7 @@ SavePlan make_plan(const Attempt& attempt, Team& team, const Share& share, SaveS
       periods = periods_of(attempt.state());
       retained_bins = attempt.state().retention.bins;
       // A whole period takes less disk than a chain, and one that cannot be sealed must be cut.
-      may_chain = attempt.state().roster.protocol() >= kLevel8 && scope.with_files &&
-                  attempt.state().refusal() != ledger::Refusal::kDisk;
+      may_chain = scope.with_files && attempt.state().refusal() != ledger::Refusal::kDisk;
     });
   }
   periods = team.agree(periods);

@@ -104,13 +104,4 @@ std::optional<Owner> claim(Link& link, const Folder& folder, const Manifest& nex
   throw refusal("of another cluster, which this one descends from, and which may still be running");
 }
 
-std::vector<std::string> urls_in(const Folder& folder, const Manifest& manifest) {
-  const ledger::State state = ledger_in(folder, manifest);
-  std::vector<std::string> urls;
-  for (const ledger::Member& member : std::views::values(state.roster.members)) {
-    if (!member.url.empty()) urls.push_back(member.url);
-  }
-  return urls;
-}
-
 }  // namespace tidecp::backup

@@ -12,7 +12,4 @@ namespace tidecp::backup {
 // backup. With `takes_over`, any cluster may that is no trial.
 std::optional<Owner> claim(Link& link, const Folder& folder, const Manifest& next, bool takes_over);
 
-// Where the members of the backed-up cluster served clients. Throws kCorrupt.
-std::vector<std::string> urls_in(const Folder& folder, const Manifest& manifest);
-
 }  // namespace tidecp::backup

@@ -2,7 +2,6 @@
 
 #include "base/protocol.h"
 #include "tools/backup/http_link.h"
-#include "tools/backup/owner.h"
 #include "tools/backup/restore.h"
 #include "tools/cli/client_options.h"
 #include "tools/client/trial.h"
@@ -39,34 +38,13 @@ void conclude(const Options& options, const backup::RestoreReport& report, Clust
   }
 }
 
-// For a cluster that knows no trials, where this cannot wait for a promotion.
-void insist_that_original_is_gone(const Options& options, const backup::Folder& folder,
-                                  ClusterId id) {
-  const std::optional<backup::Manifest> manifest = folder.manifest();
-  if (!manifest || manifest->objects.empty()) return;  // The restore says what is wrong.
-  Lineage heir = folder.owner().lineage;
-  heir.push_back(id);
-  if (const auto sign = client::sign_of_original(urls_in(folder, *manifest),
-                                                 options.client.credentials(), heir)) {
-    throw Error(Code::kConflict,
-                "nothing was restored, since {}: stop that, or add --force to let both run", *sign);
-  }
-}
-
 void run(const Options& options) {
   const backup::Folder folder(options.folder, backup::Folder::Use::kRead);
   // A run that was killed may have left a trial.
   client::Cluster cluster(options.client.urls,
                           client::naming_trial(options.client.urls, options.client.credentials()));
-  const bool has_trials = cluster.describe().at("protocol").to_number<uint32_t>() >= kLevel8;
-  if (!has_trials && !options.takes_over) {
-    throw Error(
-        Code::kConflict,
-        "a restore would be live at once, since not every node of this cluster is upgraded: "
-        "upgrade them, or give --take-over");
-  }
-  if (!has_trials && !options.is_forced)
-    insist_that_original_is_gone(options, folder, cluster.current_id());
+  if (cluster.describe().at("protocol").to_number<uint32_t>() < kProtocol.oldest)
+    throw Error(Code::kConflict, "this cluster runs an older release than 0.8.0: upgrade it first");
   backup::HttpLink link(cluster);
   restore(link, folder, [&](const backup::RestoreReport& report) {
     conclude(options, report, cluster.current_id());

@@ -29,6 +29,18 @@ bool may_be_original(const Probe& probe, const Lineage& trial) {
   return kin != Kinship::kForeign && kin != Kinship::kSame;
 }
 
+// Says at which of these URLs the original of the cluster with this lineage may still be running.
+std::optional<std::string> sign_of_original(const std::vector<std::string>& urls,
+                                            const Credentials& credentials, const Lineage& heir) {
+  for (const Probe& probe : probe_whoever(urls, credentials)) {
+    if (!may_be_original(probe, heir)) continue;
+    return fmt::format(
+        "{} still answers at {}",
+        probe.lineage().empty() ? "something that may be its original" : "its original", probe.url);
+  }
+  return {};
+}
+
 }  // namespace
 
 Credentials naming_trial(const std::vector<std::string>& urls, Credentials credentials) {
@@ -44,17 +56,6 @@ Credentials naming_trial(const std::vector<std::string>& urls, Credentials crede
     credentials.cluster = {*id};
   }
   return credentials;
-}
-
-std::optional<std::string> sign_of_original(const std::vector<std::string>& urls,
-                                            const Credentials& credentials, const Lineage& heir) {
-  for (const Probe& probe : probe_whoever(urls, credentials)) {
-    if (!may_be_original(probe, heir)) continue;
-    return fmt::format(
-        "{} still answers at {}",
-        probe.lineage().empty() ? "something that may be its original" : "its original", probe.url);
-  }
-  return {};
 }
 
 bool promote(const std::vector<std::string>& urls, const Credentials& credentials, bool is_forced) {

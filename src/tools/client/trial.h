@@ -10,10 +10,6 @@ namespace tidecp::client {
 // cluster yet. Throws kConflict if there are several.
 Credentials naming_trial(const std::vector<std::string>& urls, Credentials credentials);
 
-// Says at which of these URLs the original of the cluster with this lineage may still be running.
-std::optional<std::string> sign_of_original(const std::vector<std::string>& urls,
-                                            const Credentials& credentials, const Lineage& heir);
-
 // Returns false if the cluster is no trial. Unless `is_forced`, it throws kConflict while a node of
 // the original answers, at its URL in the backup or the copied folders, or at one of `urls`.
 bool promote(const std::vector<std::string>& urls, const Credentials& credentials, bool is_forced);
