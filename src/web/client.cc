@@ -44,7 +44,14 @@ Client::Client(const std::string& ca_file, Duration timeout)
   curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, seconds);
   curl_easy_setopt(curl, CURLOPT_TIMEOUT, kTimeoutsOfWholeCall * seconds);
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, keep);
-  if (ca_file.empty()) return;
+  if (ca_file.empty()) {
+    // OpenSSL obeys these, but libcurl gives it the paths that it was built with.
+    if (const char* file = std::getenv("SSL_CERT_FILE"))
+      curl_easy_setopt(curl, CURLOPT_CAINFO, file);
+    if (const char* folder = std::getenv("SSL_CERT_DIR"))
+      curl_easy_setopt(curl, CURLOPT_CAPATH, folder);
+    return;
+  }
   os::insist_on_authorities(ca_file);
   curl_easy_setopt(curl, CURLOPT_CAINFO, ca_file.c_str());
   curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);

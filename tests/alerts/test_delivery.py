@@ -120,7 +120,10 @@ def test_all_but_loopback_is_reached_through_the_proxy(
     forwarder.await_output("https://hook.invalid: CONNECT tunnel failed, response 403")
 
 
-def test_a_200_counts_although_tls_then_breaks_off(feed: Feed, plant: Plant) -> None:
+@pytest.mark.parametrize("trust", ["--receiver-ca-file", "SSL_CERT_FILE", "SSL_CERT_DIR"])
+def test_a_200_counts_although_tls_then_breaks_off(
+    feed: Feed, plant: Plant, monkeypatch: pytest.MonkeyPatch, trust: str
+) -> None:
     seen: list[int] = []
 
     class Handler(BaseHTTPRequestHandler):
@@ -134,7 +137,13 @@ def test_a_200_counts_although_tls_then_breaks_off(feed: Feed, plant: Plant) -> 
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(plant.folder / "cert", plant.folder / "key")
     scan(feed, 1, 2)
-    plant.forward(feed.cluster, "--webhook", serve(plant, Handler, tls), "--receiver-ca-file", plant.folder / "cert")
+    (folder := plant.folder / "authorities").mkdir()
+    (folder / "hook.pem").symlink_to(plant.folder / "cert")
+    subprocess.run(["openssl", "rehash", folder], check=True)
+    path = str(folder if trust == "SSL_CERT_DIR" else plant.folder / "cert")
+    if not (flags := [trust, path] * trust.startswith("--")):
+        monkeypatch.setenv(trust, path)
+    plant.forward(feed.cluster, "--webhook", serve(plant, Handler, tls), *flags)
     eventually("three requests", lambda: len(seen) >= 3)
     assert seen == [1, 1, 2]
 
@@ -194,6 +203,7 @@ def serve_events(plant: Plant, events: list[Json]) -> str:
             page = events[after : after + 100]
             reply = {"rank": 2, "values": "count", "modes": ["mode1", "mode2", "mode3"], "bin_seconds": 0, "ids": ["1"]}
             reply |= {"nodes": [], "events": page, "after": after + len(page), "last": len(events), "forgotten": 0}
+            reply |= {"version": 1, "findings": []}
             self.send_response(200)
             self.end_headers()
             self.wfile.write(json.dumps(reply).encode())
@@ -378,8 +388,10 @@ class Forgetful:
                 document, after = reply.json(), int(parse_qs(urlsplit(self.path).query).get("after", ["0"])[0])
                 if "events" in document:
                     kept = [it for it in document["events"] if it["id"] > proxy.forgotten]
-                    others = [it for it in kept if it["type"] == "ended" and not proxy.ends_pass]
-                    kept = [it for it in kept if it not in others and it["finding"]["src"] != ["198.51.100.9"]]
+                    others = [
+                        it for it in kept if it["type"] == "ended" and not proxy.ends_pass and "host=" in self.path
+                    ]
+                    kept = [it for it in kept if it not in others]
                     document |= {"forgotten": proxy.forgotten, "events": kept, "other_ends": others}
                 self.send_response(410 if "events" in document and 0 < after < proxy.forgotten else reply.status)
                 self.end_headers()
@@ -389,7 +401,7 @@ class Forgetful:
 
     def forward(self, hook: Webhook) -> Program:
         flags = ["--url", self.url, "--webhook", hook.url, "--state", self.plant.folder / "state"]
-        return self.plant.start("forward", TIDECP, "forward", *flags)
+        return self.plant.start("forward", TIDECP, "forward", *flags, "--host", "198.51.100.0/29")
 
 
 def test_a_forgotten_reopening_comes_under_an_id_of_its_own(feed: Feed, plant: Plant) -> None:

@@ -113,7 +113,7 @@ class Alertmanager final : public Receiver {
     });
     note_rejections();
     due_ = now() + std::clamp<Duration>(10 * (now() - began - kPolicy.poll_interval),
-                                        kPolicy.alert_interval, kPolicy.alert_lifetime / 4);
+                                        kPolicy.listing_interval, kPolicy.alert_lifetime / 4);
   }
 
  private:

@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 
 #include "base/error.h"
+#include "tools/forward/policy.h"
 #include "tools/forward/words.h"
 
 namespace tidecp::forward {
@@ -97,39 +98,50 @@ Feed::Page Feed::read(const Progress& progress) {
   const uint64_t forgotten = number(reply, "forgotten");
   if (is_gone || progress.after < forgotten) return bridge(progress, forgotten);
   if (!progress.is_own && progress.open &&
-      (progress.was_of_fork || (progress.after > 0 && !has_event(progress.after)))) {
+      (progress.was_of_fork || (progress.after > 0 && !event_of(progress.after)))) {
     if (Page page = amends(progress, number(reply, "last")); !page.events.empty()) return page;
   }
-  return page_of(std::move(reply.as_object()), progress);
+  Page page = page_of(std::move(reply.as_object()), progress);
+  if (page.is_last && page.after == progress.after && progress.open) add_newcomers(page, progress);
+  return page;
 }
 
-bool Feed::has_event(uint64_t id) {
+// Of every finding, in a short form. It goes on at the oldest if the next are forgotten.
+void Feed::visit_events(uint64_t after, uint64_t through,
+                        absl::FunctionRef<void(const Event&)> visit) {
+  while (after < through) {
+    const std::optional<json::value> reply = events_after(std::exchange(after, 0), kBrief);
+    if (!reply) continue;
+    for (const json::value& event : reply->at("events").as_array()) {
+      if (id_of(event.as_object()) <= through) visit(event.as_object());
+    }
+    after = number(*reply, "after");
+    through = std::min(through, number(*reply, "last"));
+  }
+}
+
+std::optional<Event> Feed::event_of(uint64_t id) {
   const std::optional<json::value> reply = events_after(id - 1, "&limit=1");
-  return reply && std::ranges::any_of(reply->at("events").as_array(), [&](const json::value& it) {
-           return number(it, "id") == id;
-         });
+  if (!reply) return std::nullopt;
+  for (const json::value& event : reply->at("events").as_array()) {
+    if (number(event, "id") == id) return event.as_object();
+  }
+  return std::nullopt;
 }
 
 // The list lags the events, so it counts only for findings whose events are all forgotten.
 Feed::Outcome Feed::outcome_after(uint64_t event) {
   Outcome outcome;
   for (const Event& it : list(kBrief).events) outcome.open.insert(finding_id(it));
-  for (uint64_t after = 0, last = 1; after < last;) {
-    const std::optional<json::value> reply = events_after(std::exchange(after, 0), kBrief);
-    if (!reply) continue;
-    for (const json::value& value : reply->at("events").as_array()) {
-      const Event& it = value.as_object();
-      const bool is_later = id_of(it) > event;
-      if (is_later && !outcome.unsettled.insert(finding_id(it)).second) continue;
-      if (is_later ? it.at("type") != "grew" : is_end(it)) {
-        outcome.open.erase(finding_id(it));
-      } else {
-        outcome.open.insert(finding_id(it));
-      }
+  visit_events(0, UINT64_MAX, [&](const Event& it) {
+    const bool is_later = id_of(it) > event;
+    if (is_later && !outcome.unsettled.insert(finding_id(it)).second) return;
+    if (is_later ? it.at("type") != "grew" : is_end(it)) {
+      outcome.open.erase(finding_id(it));
+    } else {
+      outcome.open.insert(finding_id(it));
     }
-    after = number(*reply, "after");
-    last = number(*reply, "last");
-  }
+  });
   return outcome;
 }
 
@@ -172,16 +184,71 @@ Feed::Page Feed::page_of(json::object reply, const Progress& progress) {
   for (json::value& event : reply.at("events").as_array()) {
     page.events.push_back(std::move(event.as_object()));
   }
+  if (progress.open) {
+    fit_to_receiver(page, progress);
+    return page;
+  }
   if (json::value* ends = reply.if_contains("other_ends")) {
-    for (json::value& end : ends->as_array()) {
-      if (!progress.open || progress.open->contains(finding_id(end.as_object()))) {
-        page.events.push_back(std::move(end.as_object()));
-      }
-    }
+    for (json::value& end : ends->as_array()) page.events.push_back(std::move(end.as_object()));
     std::ranges::sort(page.events, {}, id_of);
   }
-  if (!progress.open && page.is_last) page.open = list_if_published();
+  if (page.is_last) page.open = list_if_published();
   return page;
+}
+
+// The cluster judges a finding's past by its events and by today's table of networks, so it cannot
+// know what a receiver was told. That decides which growths are openings, and which ends are due.
+void Feed::fit_to_receiver(Page& page, const Progress& progress) {
+  std::map<uint64_t, Event> events;
+  for (Event& event : page.events) events.emplace(id_of(event), std::move(event));
+  std::set<uint64_t> ended;
+  const bool may_lack_ends = !selection_.filters.empty() && !progress.open->empty();
+  visit_events(progress.after, may_lack_ends ? page.after : 0, [&](const Event& brief) {
+    const uint64_t id = id_of(brief);
+    const uint64_t finding = finding_id(brief);
+    if (id <= progress.after || !is_end(brief) || !progress.open->contains(finding)) return;
+    if (ended.insert(finding).second && !events.contains(id))
+      events.emplace(id, event_of(id).value_or(brief));
+  });
+  page.events.clear();
+  std::map<uint64_t, bool> is_open;
+  for (Event& event : std::views::values(events)) {
+    const uint64_t finding = finding_id(event);
+    bool& was_open = is_open.try_emplace(finding, progress.open->contains(finding)).first->second;
+    event.erase("first_match");
+    if (!was_open && event.at("type") == "grew") event["first_match"] = true;
+    was_open = !is_end(event);
+    page.events.push_back(std::move(event));
+  }
+}
+
+// A finding enters a filter with no event if its score rises, or the table of networks changes. Its
+// opening then takes the id of its last event, which the receiver never got.
+void Feed::add_newcomers(Page& page, const Progress& progress) {
+  const Time began = std::chrono::steady_clock::now();
+  if (began < next_listing_) return;
+  std::map<uint64_t, Event> newcomers;
+  for (Event& event : list_if_published().value_or(std::vector<Event>())) {
+    const uint64_t finding = finding_id(event);
+    if (finding <= progress.after && !progress.open->contains(finding))
+      newcomers.emplace(finding, std::move(event));
+  }
+  std::set<uint64_t> outdated;  // The list lags the events.
+  if (!newcomers.empty()) {
+    visit_events(newcomers.begin()->first - 1, UINT64_MAX, [&](const Event& it) {
+      const auto newcomer = newcomers.find(finding_id(it));
+      if (newcomer == newcomers.end()) return;
+      newcomer->second["id"] = id_of(it);
+      outdated.erase(newcomer->first);
+      if (is_end(it) || id_of(it) > progress.after) outdated.insert(newcomer->first);
+    });
+  }
+  for (auto& [finding, event] : newcomers) {
+    if (!outdated.contains(finding)) page.events.push_back(std::move(event));
+  }
+  std::ranges::sort(page.events, {}, id_of);
+  const Time now = std::chrono::steady_clock::now();
+  next_listing_ = now + std::max<Duration>(10 * (now - began), kPolicy.listing_interval);
 }
 
 // A finding has the id of the event that first opened it, and a receiver may drop that as a repeat.

@@ -72,13 +72,16 @@ class Feed {
 
   void note_lineage(Lineage lineage);
   std::optional<boost::json::value> events_after(uint64_t after, std::string_view arguments);
-  bool has_event(uint64_t id);
+  void visit_events(uint64_t after, uint64_t through, absl::FunctionRef<void(const Event&)> visit);
+  std::optional<Event> event_of(uint64_t id);
   Outcome outcome_after(uint64_t event);
   Page amends(const Progress& progress, uint64_t last);
   static std::vector<Event> missed_ends(const Progress& progress, const Outcome& outcome,
                                         Version version, std::string_view cause);
   Listing list(std::string_view filters);
   Page page_of(boost::json::object reply, const Progress& progress);
+  void fit_to_receiver(Page& page, const Progress& progress);
+  void add_newcomers(Page& page, const Progress& progress);
   Page bridge(const Progress& progress, uint64_t forgotten);
   std::optional<std::vector<Event>> list_if_published();
   Event completed(Event event) const;
@@ -88,6 +91,7 @@ class Feed {
   std::unique_ptr<client::Cluster> left_;  // The first one, which it returns to if the other fails.
   Lineage lineage_;
   std::string name_;
+  Time next_listing_;
 };
 
 }  // namespace tidecp::forward

@@ -14,9 +14,10 @@ struct Policy {
   // A bookmark lists the open findings, so a long one is not written after every event.
   Duration save_interval_for_finding = 2us;
 
-  // Alertmanager forgets its alerts when it restarts, so they are sent again this often, or as much
-  // less often as keeps that to a tenth of the time. One that is not sent again ends by itself.
-  Duration alert_interval = 10s;
+  // The findings are listed this often, or as much less often as keeps that to a tenth of the time.
+  // Alertmanager forgets its alerts when it restarts, so they are then sent again. One that is not
+  // sent again ends by itself.
+  Duration listing_interval = 10s;
   Duration alert_lifetime = 60min;
   size_t alerts_in_request = 250;
 

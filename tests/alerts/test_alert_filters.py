@@ -1,0 +1,59 @@
+"""A receiver hears of every finding that enters its filter, also with no event, and then of its end."""
+
+import random
+from collections import defaultdict
+
+from promises.nemesis import eventually
+from support.alerts import types_of
+from support.api import ask
+from support.findings import Feed, calls, port_scan
+from support.receivers import Plant, plant
+from support.trial import StartCluster, tidecp
+
+__all__ = ["plant"]
+
+
+def test_a_changing_threat_list_hides_no_opening_and_no_end(start_cluster: StartCluster, plant: Plant) -> None:
+    feed, hook, chance = Feed(start_cluster(1, rank=2)), plant.webhook(), random.Random(1)
+    scanners = [f"198.51.100.{it}" for it in range(1, 25)]
+    plant.forward(feed.cluster, "--webhook", hook.url, "--tag", "threat")
+    scanning: set[str] = set()
+    for turn in range(4):
+        threats = chance.sample(scanners, 8)
+        table = "network,tags\n" + "".join(f"{it},threat\n" for it in threats)
+        assert ask(feed.cluster, "PUT", "/v1/networks", table).status == 200
+        active = chance.sample(scanners, 10)
+        feed.send(row for it in active for row in port_scan(it, f"10.0.{turn}.1"))
+        scanning.update(active)
+        due = scanning.intersection(threats)
+        eventually("each threat", lambda due=due: all(types_of(hook.events, it) for it in due))  # type: ignore[misc]
+
+    assert ask(feed.cluster, "PUT", "/v1/networks", "network,tags\n192.0.2.1,threat\n").status == 200
+    tidecp("known-good", "--url", feed.cluster.urls[0], "--add", "198.51.100.0/24")
+    eventually("the ends", lambda: not feed.surveyed()["findings"])
+    feed.send(port_scan("192.0.2.1", "10.0.0.1"))
+    hook.await_source("192.0.2.1")
+
+    assert len({it["id"] for it in hook.events}) == len(hook.events)
+    stories = defaultdict(list)
+    for event in hook.events[:-1]:
+        stories[event["finding"]["id"]].append(event["type"])
+    assert all(it == ["opened", *["grew"] * (len(it) - 2), "ended"] for it in stories.values()), stories
+
+
+def test_a_beacon_opens_when_its_score_has_risen_far_enough(start_cluster: StartCluster, plant: Plant) -> None:
+    feed, hook = Feed(start_cluster(1, rank=2)), plant.webhook()
+    feed.send(calls("198.51.100.1"))
+    (young,) = feed.surveyed()["findings"]
+    flags = "--webhook", hook.url, "--min-score", young["score"] + 0.02
+    forwarder = plant.forward(feed.cluster, *flags)
+    feed.send(calls("198.51.100.1", hours=range(4, 30)))
+    (ripe,) = feed.surveyed()["findings"]
+    assert hook.await_source("198.51.100.1")["finding"]["score"] == ripe["score"]
+
+    assert forwarder.stop() == 0
+    plant.forward(feed.cluster, *flags)
+    tidecp("known-good", "--url", feed.cluster.urls[0], "--add", "198.51.100.1")
+    eventually("its end", lambda: hook.events[-1]["type"] == "ended")
+    assert len({it["id"] for it in hook.events}) == 2
+    assert {it["type"] for it in hook.events} == {"opened", "ended"}
