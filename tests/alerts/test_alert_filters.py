@@ -54,6 +54,6 @@ def test_a_beacon_opens_when_its_score_has_risen_far_enough(start_cluster: Start
     assert forwarder.stop() == 0
     plant.forward(feed.cluster, *flags)
     tidecp("known-good", "--url", feed.cluster.urls[0], "--add", "198.51.100.1")
-    eventually("its end", lambda: hook.events[-1]["type"] == "ended")
+    eventually("its end", lambda: "ended" in types_of(hook.events, "198.51.100.1"))
     assert len({it["id"] for it in hook.events}) == 2
     assert {it["type"] for it in hook.events} == {"opened", "ended"}
