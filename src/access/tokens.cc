@@ -21,6 +21,7 @@ constexpr std::array<std::string_view, 3> kStandings = {"active", "suspended", "
 // These are added to the role of a token whose limits, or sessions, follow.
 constexpr uint8_t kLimited = 0x40;
 constexpr uint8_t kHasSessions = 0x20;
+constexpr uint8_t kHasOrder = 0x10;
 
 constexpr std::string_view kPersonPrefix = "sso:";
 
@@ -36,22 +37,24 @@ bool is_plain(std::string_view name, size_t most_bytes) {
 
 void Token::write(wire::Writer& writer) const {
   writer.varint(static_cast<uint8_t>(role) | (is_limited() ? kLimited : 0) |
-                (sessions.empty() ? 0 : kHasSessions));
+                (sessions.empty() ? 0 : kHasSessions) | (session_order.empty() ? 0 : kHasOrder));
   writer.put(hash);
   writer.put(created);
   writer.put(standing);
   if (is_limited()) writer.put(std::pair(sites, until));
   if (!sessions.empty()) writer.put(sessions);
+  if (!session_order.empty()) writer.put(session_order);
 }
 
 Token Token::read(wire::Reader& reader) {
   const auto role = reader.get<uint8_t>();
-  Token token{static_cast<Role>(role & ~(kLimited | kHasSessions)), reader.get<Bytes>(),
+  Token token{static_cast<Role>(role & ~(kLimited | kHasSessions | kHasOrder)), reader.get<Bytes>(),
               reader.get<int64_t>(), reader.get<Standing>()};
   if ((role & kLimited) == 0) return token;
   token.sites = reader.get<std::vector<std::string>>();
   token.until = reader.get<std::optional<int64_t>>();
   if ((role & kHasSessions) != 0) token.sessions = reader.get<std::map<Bytes, int64_t>>();
+  if ((role & kHasOrder) != 0) token.session_order = reader.get<std::vector<Bytes>>();
   return token;
 }
 

@@ -37,6 +37,9 @@ struct Token {
   // sign-in.
   std::map<Bytes, int64_t> sessions;
 
+  // The sessions that have begun from protocol 9 on, the oldest first. Some may have ended.
+  std::vector<Bytes> session_order;
+
   bool is_limited() const { return !sites.empty() || until; }
   bool has_expired(int64_t now) const { return until && *until <= now; }
 

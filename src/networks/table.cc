@@ -160,7 +160,9 @@ std::vector<KeyRange> Table::keys_tagged(std::span<const std::string> tags, Site
     const auto [known, is_new] = has_any.try_emplace(entry.tags);
     if (is_new) {
       const std::vector<std::string_view> own = tags_in(text_at(entry.tags));
-      known->second = std::ranges::find_first_of(own, tags) != own.end();
+      known->second = std::ranges::any_of(own, [&](std::string_view it) {
+        return std::ranges::binary_search(tags, it, std::less());
+      });
     }
     if (!known->second || (entry.site != 0 && !is_shown(sites_[entry.site]))) continue;
     if (entry.has_at || entry.addresses().meets(sited)) {

@@ -72,8 +72,8 @@ class Table {
   // The addresses that belong to some sites although they have no @SITE.
   std::vector<flows::KeyRange> addresses_of(SiteTest is_wanted) const;
 
-  // The keys of the hosts that get any of these tags from a row of no site, or of one that is
-  // shown. They may overlap.
+  // The keys of the hosts that get any of these tags, which ascend, from a row of no site or of one
+  // that is shown. They may overlap.
   std::vector<flows::KeyRange> keys_tagged(std::span<const std::string> tags, SiteTest is_shown,
                                            const flows::Sites& sites) const;
 

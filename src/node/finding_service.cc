@@ -23,21 +23,22 @@ Shared<findings::Triage> FindingService::triage() {
   return locked(env_, [&]() LOCKED { return ledger_.state().triage.cases; });
 }
 
-Shared<findings::Triage> FindingService::judge(const ledger::Judge& judge) {
+Shared<findings::Triage> FindingService::judge(ledger::Judge judge) {
   return locked(env_, [&]() LOCKED {
     readiness_.await_quorum();
+    if (ledger_.state().roster.protocol() < kLevel9) judge.decision.bound = {};
     ledger_.propose(judge);
     return ledger_.state().triage.cases;
   });
 }
 
-Shared<findings::KnownGoodList> FindingService::known_good(
-    const findings::KnownGoodChange& change) {
+Shared<findings::KnownGoodList> FindingService::known_good(findings::KnownGoodChange change) {
   return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     ledger_.confirm();
     if (std::ranges::any_of(change.add, [](const auto& it) { return !it.sites.empty(); }))
       readiness_.insist_on_upgrade("known-good entries of some sites", kLevel8);
+    if (ledger_.state().roster.protocol() < kLevel9) change.bound = {};
     if (!change.empty()) ledger_.propose(ledger::Excuse{change});
     return ledger_.state().findings.known_good();
   });

@@ -16,8 +16,8 @@ class FindingService final : public serve::FindingService {
   Shared<findings::Book> latest() override;
   findings::ByKind news() override;
   Shared<findings::Triage> triage() override;
-  Shared<findings::Triage> judge(const ledger::Judge& judge) override;
-  Shared<findings::KnownGoodList> known_good(const findings::KnownGoodChange& change) override;
+  Shared<findings::Triage> judge(ledger::Judge judge) override;
+  Shared<findings::KnownGoodList> known_good(findings::KnownGoodChange change) override;
 
  private:
   Env& env_;

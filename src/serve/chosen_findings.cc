@@ -1,7 +1,7 @@
 #include "serve/chosen_findings.h"
 
 #include "flows/number.h"
-#include "serve/finding_scope.h"
+#include "serve/finding_view.h"
 
 namespace tidecp::serve {
 
@@ -23,17 +23,20 @@ std::optional<std::set<uint64_t>> wanted_findings(const Body& body, const flows:
   return ids;
 }
 
-std::vector<const Packed*> findings_of(const Services& services, const Caller& caller,
+std::vector<Packed> findings_of(const Services& services, const Caller& caller,
                                        const View& view, std::set<uint64_t> ids,
                                        tensor::Times times) {
   const bool also_ended = times.first < view.info().window_start;
   const Version version = view.info().version;
   const bool takes_any = ids.empty();
-  std::map<uint64_t, const Packed*> found;
-  const auto scope = FindingScope::of(services, caller, view.notation().sites());
+  std::map<uint64_t, Packed> found;
+  const auto scope = SiteScope::of(caller, services.networks, view.notation().sites());
   const auto offer = [&](const Packed& it) {
-    if (scope && (takes_any || ids.contains(it.id)) && !scope->narrow(it)) return;
-    if (takes_any || ids.erase(it.id) > 0) found.emplace(it.id, &it);
+    if (!takes_any && !ids.contains(it.id)) return;
+    std::optional<FindingView> seen = scope ? view_of(it, &*scope) : std::nullopt;
+    if (scope && !seen) return;
+    ids.erase(it.id);
+    found.emplace(it.id, seen && seen->is_part ? span_of_part(it, *std::move(seen)) : it);
   };
   view.findings().for_each_in(version, offer);
   for (const findings::Revision& it : view.findings().history().all()) {

@@ -22,6 +22,13 @@ class Lookback {
     return pasts_.at(event.finding.id);
   }
 
+  // The finding of the event before the last that was given, for a bound caller that may see it. It
+  // has no label that came later.
+  const findings::Packed* previous(uint64_t id) const {
+    const auto found = previous_.find(id);
+    return found == previous_.end() ? nullptr : &found->second;
+  }
+
  private:
   // A poll asks for few events, and so the filter is applied to few findings. None has an event
   // before its own id, of which this returns the least.
@@ -43,12 +50,17 @@ class Lookback {
     if (event.type == Event::Type::kOpened) past = Past::kFailed;
     if (past != Past::kPassed && filter_.passes(filter_.finding_of(event, events_)))
       past = Past::kPassed;
+    if (filter_.scope() == nullptr) return;
+    previous_.erase(event.finding.id);
+    if (event.finding.names_any(filter_.scope()->own()))
+      previous_.emplace(event.finding.id, events_.whole_finding_of(event));
   }
 
   const findings::Events& events_;
   const FindingFilter& filter_;
   const uint64_t after_;
   absl::flat_hash_map<uint64_t, Past> pasts_;  // By finding, as of the event `next_`.
+  absl::flat_hash_map<uint64_t, findings::Packed> previous_;
   std::optional<findings::EventList::Cursor> cursor_;
   std::optional<Event> next_;
 };
@@ -56,23 +68,23 @@ class Lookback {
 }  // namespace
 
 uint64_t visit_matches(const findings::Events& events, const FindingFilter& filter, uint64_t after,
-                       absl::FunctionRef<bool(const Event&, Match)> visit) {
+                       absl::FunctionRef<bool(const MatchedEvent&)> visit) {
   Lookback lookback(events, filter, after);
   events.kept().visit_from(after + 1, [&](const Event& event) {
     after = event.number;
-    const findings::Packed finding = filter.finding_of(event, events);
-    const bool passes = filter.passes(finding);
-    if (event.type != (passes ? Event::Type::kGrew : Event::Type::kEnded) ||
+    MatchedEvent it{event, Match::kPlain, filter.finding_of(event, events)};
+    it.passes = filter.passes(it.finding);
+    if (event.type != (it.passes ? Event::Type::kGrew : Event::Type::kEnded) ||
         !filter.may_vary_for(event.finding)) {
-      return !passes || visit(event, Match::kPlain);
+      if (it.passes) it.growth = filter.growth_of(event, it.finding, nullptr);
+      return !it.passes || visit(it);
     }
     const Past past = lookback.before(event);
-    if (past == Past::kPassed) {
-      const bool is_hidden = passes && filter.growth_of(event, finding).empty();
-      return is_hidden || visit(event, Match::kPlain);
-    }
-    if (passes) return visit(event, Match::kFirst);
-    return past == Past::kFailed || !filter.is_seen(finding) || visit(event, Match::kUnknown);
+    if (it.passes)
+      it.growth = filter.growth_of(event, it.finding, lookback.previous(event.finding.id));
+    if (past == Past::kPassed) return (it.passes && it.growth.empty()) || visit(it);
+    it.match = it.passes ? Match::kFirst : Match::kUnknown;
+    return (!it.passes && (past == Past::kFailed || !filter.is_seen(it.finding))) || visit(it);
   });
   return after;
 }

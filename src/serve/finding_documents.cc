@@ -2,7 +2,6 @@
 
 #include "findings/policy.h"
 #include "findings/reach.h"
-#include "serve/finding_scope.h"
 
 namespace tidecp::serve {
 namespace {
@@ -15,8 +14,8 @@ using std::string_view_literals::operator""sv;
 constexpr size_t kNamedHosts = 3;
 
 // The lists that lack some of a finding's labels.
-json::array cut_lists(const ShownFinding& shown, size_t top) {
-  const auto& [finding, case_key, unknown, is_shared, uncounted] = shown;
+json::array cut_lists(const FindingView& shown, size_t top) {
+  const auto& [finding, case_key, unknown, is_shared, is_part, uncounted] = shown;
   const auto lacks = [&](const std::vector<Key>& list, uint64_t count, bool is_unknown) {
     return is_unknown || std::min(top, list.size()) < count;
   };
@@ -40,7 +39,7 @@ bool filters_are_exact(const Finding& finding) {
 }
 
 // Takes what would still count the hidden hosts out of a finding's document, or out of its growth.
-void drop_unknown(json::object& item, const ShownFinding& shown) {
+void drop_unknown(json::object& item, const FindingView& shown) {
   json::object& counts = item.at("counts").as_object();
   if (shown.unknown.sources || shown.uncounted.sources) counts["sources"] = nullptr;
   if (shown.uncounted.destinations) counts["destinations"] = nullptr;
@@ -77,6 +76,7 @@ void FindingWriter::add_names(json::object& item, std::span<const Key> src,
     const json::array& hosts = item.at(mode).get_array();
     const size_t named = std::min(hosts.size(), kNamedHosts);
     for (size_t i = 0; i < named; ++i) {
+      if (scope != nullptr && !scope->sees_name_of(keys[i])) continue;
       const std::string_view name = finder.name_of(notation.sites().host_of(keys[i]));
       if (name.empty() || std::ranges::count(earlier, keys[i]) > 0) continue;
       text.append(text.size() == 0 ? R"({")"sv : R"(, ")"sv);
@@ -95,7 +95,7 @@ void FindingWriter::add_names(json::object& item, std::span<const Key> src,
   item.emplace("names", verbatim({text.data(), text.size()}));
 }
 
-json::object FindingWriter::listed(const ShownFinding& shown) const {
+json::object FindingWriter::listed(const FindingView& shown) const {
   const Finding& finding = shown.finding;
   for (const std::vector<Key>* hosts : {&finding.src, &finding.dst}) {
     if (!hosts->empty()) networks->prefetch(hosts->front());
@@ -126,33 +126,31 @@ json::object FindingWriter::listed(const ShownFinding& shown) const {
   add_names(item, finding.src, finding.dst);
   if (shown.unknown.flows) {
     item["counts"].at("flows") = nullptr;
-    item["reason"] = shown.is_shared
-                         ? "It has hosts of others too, so its figures are left out."
+    item["reason"] = shown.is_part
+ ? "It has hosts of others too, so its figures are left out."
                          : "There was no room for its figures without the hidden hosts.";
   }
   if (shown.is_shared) item["shared"] = true;
   if (finding.looks_like != findings::Likeness::kNone)
     item["looks_like"] = name_of(finding.looks_like);
   item["seen_before"] = finding.seen_before ? json::value(*finding.seen_before) : json::value();
-  if (!finding.detail.is_missing()) {
+  if (shown.is_part || !finding.detail.is_missing()) {
     item["cut"] = cut_lists(shown, top);
     item["filters_exact"] = filters_are_exact(finding);
   }
-  if (triage == nullptr) return item;
-  const findings::Case& stored = triage->of(shown.case_key);
-  scope != nullptr ? add_case(item, scope->case_of(stored, shown)) : add_case(item, stored);
+  if (triage != nullptr) add_case(item, triage->case_of(shown));
   return item;
 }
 
 json::object FindingWriter::in_history(const findings::Revision& revision,
-                                       const ShownFinding& shown) const {
+                                       const FindingView& shown) const {
   json::object item = listed(shown);
   item["ended"] = revision.is_current() ? json::value() : json::value(revision.until);
   if (revision.cause != findings::Cause::kUnknown) item["cause"] = name_of(revision.cause);
   return item;
 }
 
-json::object FindingWriter::event(const findings::Event& event, const ShownFinding& shown,
+json::object FindingWriter::event(const findings::Event& event, const FindingView& shown,
                                   const findings::Growth& growth) const {
   using findings::Event;
   json::object item{{"id", event.number},
@@ -167,12 +165,6 @@ json::object FindingWriter::event(const findings::Event& event, const ShownFindi
                                                        {"destinations", growth.dst.count},
                                                        {"ports", growth.port.count}}}};
     drop_unknown(item["new"].as_object(), shown);
-    for (const auto& [name, mode] : {std::pair("sources", &growth.src),
-                                     {"destinations", &growth.dst},
-                                     {"ports", &growth.port}}) {
-      if (shown.is_shared && mode->count > mode->first.size())
-        item["new"].at("counts").at(name) = nullptr;
-    }
     add_names(item["new"].as_object(), growth.src.first, growth.dst.first);
   }
   if (event.type == Event::Type::kEnded) item["cause"] = name_of(event.cause);

@@ -3,34 +3,11 @@
 // Findings and events as replies show them.
 
 #include "findings/book/book.h"
-#include "findings/book/triage.h"
-#include "findings/revise/growth.h"
-#include "findings/rules/beacons.h"
 #include "networks/table.h"
 #include "serve/documents.h"
+#include "serve/triage_view.h"
 
 namespace tidecp::serve {
-
-class FindingScope;
-
-// A finding less the hidden hosts, and less those that a bound token may not see.
-struct ShownFinding {
-  struct Uncounted {
-    bool sources = false;
-    bool destinations = false;
-    bool ports = false;
-  };
-
-  static ShownFinding whole(const findings::Packed& it) {
-    return {it.unpack(), findings::case_key(it)};
-  }
-
-  findings::Finding finding;
-  findings::Subject case_key;  // To leave hosts out may change its subject.
-  findings::Unknowns unknown;
-  bool is_shared = false;  // It has, or has had, hosts that the token may not see.
-  Uncounted uncounted;     // The lists of such a one that may lack some of the token's own.
-};
 
 // Writes the findings of one reply.
 struct FindingWriter {
@@ -39,13 +16,13 @@ struct FindingWriter {
 
   // Components that this version has retired are left out. An event has none, and never changes.
   const VersionInfo* version = nullptr;
-  const findings::Triage* triage = nullptr;  // An event has none either.
+  const TriageView* triage = nullptr;  // An event has none either.
   Shared<networks::Table> networks;          // It names the hosts.
-  const FindingScope* scope = nullptr;       // That of a bound token.
+  const SiteScope* scope = nullptr;       // That of a bound token.
 
-  json::object listed(const ShownFinding& shown) const;
-  json::object in_history(const findings::Revision& revision, const ShownFinding& shown) const;
-  json::object event(const findings::Event& event, const ShownFinding& shown,
+  json::object listed(const FindingView& shown) const;
+  json::object in_history(const findings::Revision& revision, const FindingView& shown) const;
+  json::object event(const findings::Event& event, const FindingView& shown,
                      const findings::Growth& growth) const;
 
  private:

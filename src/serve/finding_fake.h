@@ -11,8 +11,8 @@ class FakeFindings final : public FindingService {
   Shared<findings::Book> latest() override { return {}; }
   findings::ByKind news() override { return {}; }
   Shared<findings::Triage> triage() override { return {}; }
-  Shared<findings::Triage> judge(const ledger::Judge& /*judge*/) override { return {}; }
-  Shared<findings::KnownGoodList> known_good(const findings::KnownGoodChange& change) override {
+  Shared<findings::Triage> judge(ledger::Judge /*judge*/) override { return {}; }
+  Shared<findings::KnownGoodList> known_good(findings::KnownGoodChange change) override {
     while_changing();
     return Shared(change.add);
   }

@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "findings/reach.h"
-#include "findings/rules/beacons.h"
+#include "serve/event_detail.h"
 
 namespace tidecp::serve {
 namespace {
@@ -84,8 +84,7 @@ Arguments FindingFilter::arguments(std::string_view paging) {
                     {paging}});
 }
 
-FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
-                             Shared<findings::Triage> triage)
+FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites)
     : hidden_(call.list("hide"), sites),
       ends_(call),
       min_score_(static_cast<float>(call.real("min_score", 0, 1).value_or(0))),
@@ -95,16 +94,17 @@ FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
       since_(call.integer("since")),
       wants_any_component_(call.text("component") == "any"),
       component_(wants_any_component_ ? std::nullopt : call.integer("component")),
-      triage_(std::move(triage)),
       owner_(call.text("owner")) {
   for (const std::string& name : call.list("status"))
     statuses_.push_back(findings::status_named(name));
 }
 
 FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
-                             Shared<findings::Triage> triage, const Services& services)
-    : FindingFilter(call, sites, std::move(triage)) {
-  scope_ = FindingScope::of(services, call.caller(), sites);
+                             const Services& services)
+    : FindingFilter(call, sites) {
+  scope_ = SiteScope::of(call.caller(), services.networks, sites);
+  triage_.emplace(services.findings.triage(), services, sites, scope());
+  latest_ = services.findings.latest();
   if (scope_ && call.text("component"))
     throw Rejection(403, "components are of all sites, and the token is bound to some");
   sets_ = ends_.sets(call.caller(), services.networks, sites);
@@ -118,11 +118,17 @@ bool FindingFilter::has_hosts(const Any& finding) const {
                              finding.has_destination_among(*sets_.destinations)));
 }
 
+bool FindingFilter::has_labels(const Packed& finding) const {
+  return (!port_ || finding.has_port({0, *port_})) && has_hosts(finding);
+}
+
+// A bound caller's owner goes by its view of the finding.
 bool FindingFilter::has_case(const Packed& finding) const {
   if (statuses_.empty() && !owner_) return true;
-  const findings::Case& it = triage_->of(case_key(finding));
-  return (!owner_ || scope_ || owner_ == it.owner) &&
-         (statuses_.empty() || std::ranges::count(statuses_, it.status) > 0);
+  const findings::Subject key = case_key(finding);
+  return (!owner_ || scope_ || owner_ == triage_->stored(key).owner) &&
+         (statuses_.empty() ||
+          std::ranges::count(statuses_, triage_->status_of(key, finding.id)) > 0);
 }
 
 bool FindingFilter::has_component(const Packed& finding) const {
@@ -136,8 +142,7 @@ bool FindingFilter::has_component(const Packed& finding) const {
 }
 
 std::optional<FindingFilter::Passed> FindingFilter::pass(const Packed& finding) const {
-  if ((since_ && finding.born <= *since_) || (port_ && !finding.has_port({0, *port_})) ||
-      !has_hosts(finding) || !has_component(finding) || !has_case(finding)) {
+  if ((since_ && finding.born <= *since_) || !has_labels(finding) || !has_component(finding) || !has_case(finding)) {
     return std::nullopt;
   }
   const auto with_score = [&](float score) {
@@ -146,10 +151,10 @@ std::optional<FindingFilter::Passed> FindingFilter::pass(const Packed& finding) 
   if (!scope_ && !findings::may_hide(finding, hidden_)) return with_score(finding.score);
   if (!scope_ && findings::is_of_one_source(finding.kind)) return std::nullopt;
   // A filter that matched what is left out would tell the caller of it.
-  const std::optional<ShownFinding> rest = rest_of(finding);
+  const std::optional<FindingView> rest = view(finding);
   if (!rest || (!sets_.empty() && !has_hosts(Ends(rest->finding))) ||
-      (port_ && rest->uncounted.ports) ||
-      (scope_ && owner_ && owner_ != scope_->case_of(triage_->of(rest->case_key), *rest).owner)) {
+      (port_ && !ports_of(rest->finding).contains({0, *port_})) ||
+      (scope_ && owner_ && owner_ != triage_->case_of(*rest).owner)) {
     return std::nullopt;
   }
   return with_score(rest->finding.score);
@@ -161,43 +166,32 @@ bool FindingFilter::may_vary_for(const Packed& finding) const {
           component_ || (!hidden_.empty() && !findings::is_of_one_source(finding.kind)));
 }
 
-std::optional<ShownFinding> FindingFilter::rest_of(const Packed& finding) const {
-  std::optional<ShownFinding> rest =
-      scope_ ? scope_->narrow(finding, hidden_) : ShownFinding::whole(finding);
-  if (!rest || rest->unknown.flows || !findings::may_hide(finding, hidden_)) return rest;
-  rest->unknown = findings::unknown_without(rest->finding, hidden_);
-  return findings::hide(rest->finding, hidden_) ? rest : std::nullopt;
+FindingView FindingFilter::unfiltered(const Packed& finding) const {
+  std::optional<FindingView> seen = view_of(finding, scope());
+  return seen ? *std::move(seen) : view_of_id(finding);
 }
 
-ShownFinding FindingFilter::unfiltered(const Packed& finding) const {
-  if (!scope_) return ShownFinding::whole(finding);
-  if (std::optional<ShownFinding> seen = scope_->narrow(finding)) return *std::move(seen);
-  const Key last_bin = finding.unpack().hours.back();
-  return {.finding = {.id = finding.id,
-                      .born = finding.born,
-                      .kind = finding.kind,
-                      .hours = {last_bin},
-                      .first_seen = last_bin},
-          .unknown = {.flows = true},
-          .is_shared = true,
-          .uncounted = {true, true, true}};
-}
-
+// A summary may match too much, but misses nothing.
 Packed FindingFilter::finding_of(const findings::Event& event,
                                  const findings::Events& events) const {
-  const bool may_narrow = scope_ && event.finding.names_any(scope_->sites().own());
-  return may_narrow || findings::may_hide(event.finding, hidden_) ? events.whole_finding_of(event)
-                                                                  : event.finding;
+  const Packed& summary = event.finding;
+  const bool may_matter =
+      scope_ ? summary.names_any(scope_->own())
+             : findings::may_hide(summary, hidden_) || ((port_ || !sets_.empty()) && has_labels(summary));
+  return may_matter ? detailed_finding_of(event, events, *latest_) : summary;
 }
 
-findings::Growth FindingFilter::growth_of(const findings::Event& event,
-                                          const Packed& finding) const {
+findings::Growth FindingFilter::growth_of(const findings::Event& event, const Packed& finding,
+                                          const Packed* before) const {
   if (event.type != findings::Event::Type::kGrew) return {};
   auto growth = wire::decode<findings::Growth>(event.growth.view());
   if (!scope_ && !findings::may_hide(finding, hidden_)) return growth;
-  const ShownFinding rest = shown(finding);
-  if (rest.is_shared) scope_->narrow(growth, rest);
-  if (findings::may_hide(finding, hidden_)) growth.hide(hidden_, rest.finding);
+  const FindingView now = shown(finding);
+  if (now.is_part) {
+    const std::optional<FindingView> earlier = before != nullptr ? view(*before) : std::nullopt;
+    return growth_of_part(earlier ? &*earlier : nullptr, now);
+  }
+  if (findings::may_hide(finding, hidden_)) growth.hide(hidden_, now.finding);
   return growth;
 }
 

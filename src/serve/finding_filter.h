@@ -1,11 +1,9 @@
 #pragma once
 
 #include "findings/book/book.h"
-#include "findings/book/triage.h"
-#include "findings/revise/growth.h"
 #include "serve/call.h"
 #include "serve/end_filter.h"
-#include "serve/finding_scope.h"
+#include "serve/triage_view.h"
 
 namespace tidecp::serve {
 
@@ -22,16 +20,18 @@ class FindingFilter {
   static Arguments arguments(std::string_view paging);
 
   // Throws kInvalid, or as EndFilter::sets() does.
-  FindingFilter(const Call& call, const flows::Sites& sites, Shared<findings::Triage> triage,
-                const Services& services);
+  FindingFilter(const Call& call, const flows::Sites& sites, const Services& services);
+  FindingFilter(const FindingFilter&) = delete;  // Its triage borrows its scope.
+  FindingFilter& operator=(const FindingFilter&) = delete;
 
   // Null unless the caller is bound to sites, to which it then keeps all that it shows.
-  const FindingScope* scope() const { return scope_ ? &*scope_ : nullptr; }
+  const SiteScope* scope() const { return scope_ ? &*scope_ : nullptr; }
+  const TriageView& triage() const { return *triage_; }
 
   const EndFilter::Sets& host_sets() const { return sets_; }
 
   // Throws kInvalid likewise, before any wait for a version.
-  static void check(const Call& call) { static_cast<void>(FindingFilter(call, {}, {})); }
+  static void check(const Call& call) { static_cast<void>(FindingFilter(call, {})); }
 
   // A finding gains components with no event. So its events also pass by those that it has in this
   // book, which the filter borrows.
@@ -51,31 +51,36 @@ class FindingFilter {
   bool may_vary_for(const findings::Packed& finding) const;
 
   // A finding that has passed, less the hidden hosts.
-  ShownFinding shown(const findings::Packed& finding) const { return rest_of(finding).value(); }
+  FindingView shown(const findings::Packed& finding) const { return view(finding).value(); }
 
   // Whether the caller may know of a finding, whatever the filters.
-  bool is_seen(const findings::Packed& finding) const { return !scope_ || scope_->narrow(finding); }
+  bool is_seen(const findings::Packed& finding) const { return !scope_ || view_of(finding, scope()); }
 
   // A finding that has not passed. If it is not seen either, only its id, kind and times are left.
-  ShownFinding unfiltered(const findings::Packed& finding) const;
+  FindingView unfiltered(const findings::Packed& finding) const;
 
-  // The finding by which an event is filtered and shown. It is whole if hidden hosts may change it.
+  // The finding by which an event is filtered and shown. It is detailed if that may matter.
   findings::Packed finding_of(const findings::Event& event, const findings::Events& events) const;
 
-  // What such a finding, which has passed, gained by its event, less what the hidden hosts added.
-  findings::Growth growth_of(const findings::Event& event, const findings::Packed& finding) const;
+  // What the caller's view of such a finding, which has passed, gained by its event. `before` is
+  // the finding of its previous event, if that is known.
+  findings::Growth growth_of(const findings::Event& event, const findings::Packed& finding,
+                             const findings::Packed* before) const;
 
  private:
-  FindingFilter(const Call& call, const flows::Sites& sites, Shared<findings::Triage> triage);
+  FindingFilter(const Call& call, const flows::Sites& sites);
 
   template <class Any>
   bool has_hosts(const Any& finding) const;
-  std::optional<ShownFinding> rest_of(const findings::Packed& finding) const;
+  std::optional<FindingView> view(const findings::Packed& finding) const {
+    return view_of(finding, scope(), hidden_);
+  }
+  bool has_labels(const findings::Packed& finding) const;
   bool has_component(const findings::Packed& finding) const;
   bool has_case(const findings::Packed& finding) const;
 
   findings::Networks hidden_;
-  std::optional<FindingScope> scope_;
+  std::optional<SiteScope> scope_;
   EndFilter ends_;
   EndFilter::Sets sets_;  // With those of `host`.
   float min_score_;
@@ -86,7 +91,8 @@ class FindingFilter {
   bool wants_any_component_;
   std::optional<uint64_t> component_;
   const findings::Book* book_ = nullptr;
-  Shared<findings::Triage> triage_;
+  std::optional<TriageView> triage_;
+  Shared<findings::Book> latest_;
   std::vector<findings::Status> statuses_;
   std::optional<std::string> owner_;
 };

@@ -52,8 +52,7 @@ void get_findings(const Services& services, Call& call) {
   const size_t limit = limit_of(call);
   const uint64_t offset = call.integer("offset", 0, UINT32_MAX).value_or(0);
   const auto view = services.versions.view(call.query());
-  const auto triage = services.findings.triage();
-  const FindingFilter filter(call, view->notation().sites(), triage, services);
+  const FindingFilter filter(call, view->notation().sites(), services);
   const VersionInfo& info = view->info();
   const Book& book = view->findings();
   std::vector<FindingFilter::Passed> passed;
@@ -67,7 +66,7 @@ void get_findings(const Services& services, Call& call) {
     if (filter.has_kind(finding)) passed.push_back(*it);
   });
   const uint64_t total = passed.size();
-  const FindingWriter writer{view->notation(),   top,           &info, &*triage,
+  const FindingWriter writer{view->notation(),   top,           &info, &filter.triage(),
                              names_of(services), filter.scope()};
   Page page(limit);
   for (const auto& [score, finding] : page_of(passed, offset, limit)) {
@@ -101,14 +100,13 @@ void get_history(const Services& services, Call& call) {
   const size_t limit = limit_of(call);
   uint64_t after = call.integer("after").value_or(0);
   const auto view = services.versions.view(call.query());
-  const auto triage = services.findings.triage();
-  const FindingFilter filter(call, view->notation().sites(), triage, services);
+  const FindingFilter filter(call, view->notation().sites(), services);
   std::vector<std::pair<uint64_t, const Revision*>> waiting;
   for (const Revision& it : view->findings().history().all()) {
     if (it.news > after) waiting.emplace_back(it.news, &it);
   }
   std::ranges::sort(waiting);
-  const FindingWriter writer{view->notation(),   top,           &view->info(), &*triage,
+  const FindingWriter writer{view->notation(),   top,           &view->info(), &filter.triage(),
                              names_of(services), filter.scope()};
   Page page(limit);
   for (const auto& [news, revision] : waiting) {
@@ -125,17 +123,17 @@ void get_history(const Services& services, Call& call) {
 // One finding as its caller sees it. It borrows from the view.
 struct Found {
   const Revision& revision;
-  std::optional<FindingScope> scope;
-  ShownFinding shown;
+  std::optional<SiteScope> scope;
+  FindingView shown;
 };
 
 Found find_in(const Services& services, const View& view, Call& call) {
   const uint64_t id = *call.integer("id");
   const Book& book = view.findings();
   const Revision* revision = book.history().find(id);
-  auto scope = FindingScope::of(services, call.caller(), view.notation().sites());
+  auto scope = SiteScope::of(call.caller(), services.networks, view.notation().sites());
   if (revision != nullptr) {
-    auto shown = scope ? scope->narrow(revision->finding) : ShownFinding::whole(revision->finding);
+    auto shown = view_of(revision->finding, scope ? &*scope : nullptr);
     if (shown) return {*revision, std::move(scope), *std::move(shown)};
   }
   call.stamp(view);
@@ -145,13 +143,15 @@ Found find_in(const Services& services, const View& view, Call& call) {
   throw Error(Code::kGone, "finding {} ended too long ago", id);
 }
 
-void reply_with(const Services& services, const Found& found, const findings::Triage& triage,
+void reply_with(const Services& services, const Found& found, Shared<findings::Triage> stored,
                 const View& view, Call& call) {
+  const SiteScope* scope = found.scope ? &*found.scope : nullptr;
+  const TriageView triage(std::move(stored), services, view.notation().sites(), scope);
   const FindingWriter writer{.notation = view.notation(),
                              .version = &view.info(),
                              .triage = &triage,
                              .networks = names_of(services),
-                             .scope = found.scope ? &*found.scope : nullptr};
+                             .scope = scope};
   json::object item = writer.in_history(found.revision, found.shown);
   item["version"] = view.info().version;
   call.reply(view, std::move(item));
@@ -159,20 +159,18 @@ void reply_with(const Services& services, const Found& found, const findings::Tr
 
 void get_finding(const Services& services, Call& call) {
   const auto view = services.versions.view(call.query());
-  // The triage comes first, so that none of its notes is later than what decides who sees them.
-  const auto triage = services.findings.triage();
-  reply_with(services, find_in(services, *view, call), *triage, *view, call);
+  reply_with(services, find_in(services, *view, call), services.findings.triage(), *view, call);
 }
 
 void judge_finding(const Services& services, Call& call) {
   const findings::Decision decision = decision_of(call);
   const auto view = services.versions.view({});
   const Found found = find_in(services, *view, call);
-  if (found.scope && found.scope->shares_triage(found.shown))
+  if (found.scope && TriageView({}, services, view->notation().sites(), &*found.scope).is_shared(found.shown))
     throw Rejection(403, "this finding has hosts of others too, and all share its triage");
   const auto triage = services.findings.judge({found.shown.case_key, decision});
   insist_on_room(*triage, found.shown.case_key, decision);
-  reply_with(services, found, *triage, *view, call);
+  reply_with(services, found, triage, *view, call);
 }
 
 // Null before the first version, which a backlog may put off for long while scans are found.
@@ -192,9 +190,11 @@ void get_events(const Services& services, Call& call) {
   const uint64_t after = call.integer("after", 0, INT64_MAX).value_or(0);
   const auto view = latest_if_any(services, call);
   const auto [events, sites] = services.findings.events();
-  const FindingWriter writer{
-      .notation = {flows::Schema(), sites}, .top = top, .networks = names_of(services)};
-  FindingFilter filter(call, sites, services.findings.triage(), services);
+  FindingFilter filter(call, sites, services);
+  const FindingWriter writer{.notation = {flows::Schema(), sites},
+                             .top = top,
+                             .networks = names_of(services),
+                             .scope = filter.scope()};
   if (view) filter.add_components_of(view->findings());
   if (after > 0 && after < events.forgotten()) {
     if (view) call.stamp(*view);
@@ -205,13 +205,11 @@ void get_events(const Services& services, Call& call) {
   }
   Page page(limit);
   Page other_ends(limit);
-  const auto add = [&](const findings::Event& event, Match match) {
-    // To hide hosts may leave nothing of a finding that no longer passes, so its end shows it
-    // whole.
-    const Packed it = filter.finding_of(event, events);
+  const auto add = [&](const MatchedEvent& it) {
+    // To hide hosts may leave nothing of a finding that no longer passes, so its end shows them.
+    const auto& [event, match, finding, passes, growth] = it;
     json::object item =
-        writer.event(event, filter.passes(it) ? filter.shown(it) : filter.unfiltered(it),
-                     filter.growth_of(event, it));
+        writer.event(event, passes ? filter.shown(finding) : filter.unfiltered(finding), growth);
     if (match == Match::kFirst) item["first_match"] = true;
     (match == Match::kUnknown ? other_ends : page).add(std::move(item));
     return !page.is_full() && !other_ends.is_full();

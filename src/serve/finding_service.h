@@ -27,10 +27,10 @@ class FindingService {
   virtual Shared<findings::Triage> triage() = 0;
 
   // Returns the triage once it has the decision, or has turned out to have no room for it.
-  virtual Shared<findings::Triage> judge(const ledger::Judge& judge) = 0;
+  virtual Shared<findings::Triage> judge(ledger::Judge judge) = 0;
 
   // Makes the change, if there is any and the list has room, and returns the list.
-  virtual Shared<findings::KnownGoodList> known_good(const findings::KnownGoodChange& change) = 0;
+  virtual Shared<findings::KnownGoodList> known_good(findings::KnownGoodChange change) = 0;
 };
 
 }  // namespace tidecp::serve

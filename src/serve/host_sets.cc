@@ -14,29 +14,45 @@ bool is_any(std::string_view /*site*/) { return true; }
 
 }  // namespace
 
-HostSet HostSetCache::get(const Shared<networks::Table>& table, const flows::Sites& sites,
-                          const std::string& name, absl::FunctionRef<Networks()> make) {
-  // Requests that come together wait for one of them to make their set.
+std::shared_ptr<HostSetCache::Entry> HostSetCache::entry_for(const Shared<networks::Table>& table,
+                                                             const flows::Sites& sites,
+                                                             const std::string& name) {
   const std::lock_guard lock(mutex_);
-  kept_.remove_if([](const Kept& it) { return it.table.expired(); });
-  const auto found = std::ranges::find_if(kept_, [&](const Kept& it) {
-    return it.name == name && it.site_numbers == sites.numbers() &&
-           it.table.lock() == table.pointer();
+  entries_.remove_if([](const auto& it) { return it->table.expired(); });
+  const auto found = std::ranges::find_if(entries_, [&](const auto& it) {
+    return it->name == name && it->site_numbers == sites.numbers() &&
+           it->table.lock() == table.pointer();
   });
-  if (found != kept_.end()) {
-    kept_.splice(kept_.begin(), kept_, found);
-    return kept_.front().set;
+  if (found != entries_.end()) {
+    entries_.splice(entries_.begin(), entries_, found);
+  } else {
+    entries_.emplace_front(new Entry{table.pointer(), sites.numbers(), name});
   }
-  kept_.push_front({table.pointer(), sites.numbers(), name, std::make_shared<Networks>(make())});
+  return entries_.front();
+}
+
+// The last used stays, however large. A large set pushes out no smaller one that would still fit.
+void HostSetCache::trim(size_t most_bytes) {
   size_t bytes = 0;
   size_t count = 0;
-  for (const Kept& it : kept_) {
-    bytes += it.name.size() + it.set->ranges().size() * sizeof(flows::KeyRange);
-    if (count > 0 && (bytes > kLeastCacheBytes + table->bytes() || count == kMostSets)) break;
+  entries_.remove_if([&](const auto& it) {
+    if (count > 0 && (bytes + it->bytes > most_bytes || count == kMostSets)) return true;
+    bytes += it->bytes;
     ++count;
-  }
-  kept_.resize(count);
-  return kept_.front().set;
+    return false;
+  });
+}
+
+HostSet HostSetCache::get(const Shared<networks::Table>& table, const flows::Sites& sites,
+                          const std::string& name, absl::FunctionRef<Networks()> make) {
+  const std::shared_ptr<Entry> entry = entry_for(table, sites, name);
+  const std::lock_guard making(entry->mutex);
+  if (entry->set) return entry->set;
+  entry->set = std::make_shared<Networks>(make());
+  const std::lock_guard lock(mutex_);
+  entry->bytes = name.size() + entry->set->ranges().size() * sizeof(flows::KeyRange);
+  trim(kLeastCacheBytes + table->bytes());
+  return entry->set;
 }
 
 HostSet HostSets::of_sites(const Names& names) const {
@@ -52,23 +68,24 @@ HostSet HostSets::of_sites(const Names& names) const {
   });
 }
 
-HostSet HostSets::of_other_sites(const Names& names) const {
-  const HostSet own = of_sites(names);
-  return cache_.get(table_, sites_, fmt::format("other sites {}", names), [&] {
-    std::vector<flows::KeyRange> all = table_->addresses_of(is_any);
-    all.push_back(kSitedKeys);
-    return Networks::of(own->left_of(all));
+HostSet HostSets::of_any_site() const {
+  return cache_.get(table_, {}, "any site", [&] {
+    std::vector<flows::KeyRange> ranges = table_->addresses_of(is_any);
+    ranges.push_back(kSitedKeys);
+    return Networks::of(std::move(ranges));
   });
 }
 
 HostSet HostSets::tagged(const Names& tags, const Names& bound) const {
-  const HostSet foreign = bound.empty() ? nullptr : of_other_sites(bound);
   return cache_.get(table_, sites_, fmt::format("tags {} {}", tags, bound), [&] {
     const auto is_shown = [&](std::string_view site) {
       return bound.empty() || std::ranges::binary_search(bound, site);
     };
+    const std::lock_guard lock(cache_.tag_mutex());
     std::vector<flows::KeyRange> ranges = table_->keys_tagged(tags, is_shown, sites_);
-    return Networks::of(foreign ? foreign->left_of(ranges) : std::move(ranges));
+    if (bound.empty()) return Networks::of(std::move(ranges));
+    const Networks nameless = Networks::of(of_sites(bound)->left_of(side(true)->ranges()));
+    return Networks::of(nameless.left_of(std::exchange(ranges, {})));
   });
 }
 

@@ -6,8 +6,8 @@
 #include "flows/number.h"
 #include "flows/timestamp.h"
 #include "serve/documents.h"
-#include "serve/finding_scope.h"
 #include "serve/routes.h"
+#include "serve/triage_view.h"
 
 namespace tidecp::serve {
 namespace {
@@ -16,7 +16,6 @@ using findings::KnownGoodEntry;
 using findings::KnownGoodList;
 using findings::PortRange;
 
-constexpr size_t kOwnOneIn = 8;  // Of the list, for a bound token.
 constexpr size_t kMaxReasonBytes = 512;
 constexpr size_t kMaxNetworkBytes = 128;  // Only padding, as in /0008, makes one longer.
 
@@ -117,11 +116,14 @@ void reply_with(const KnownGoodList& list, uint64_t now, Call& call) {
   call.reply(json::object{{"known_good", std::move(hosts)}, {"entries", std::move(entries)}});
 }
 
-void insist_on_room(const KnownGoodList& list, const findings::KnownGoodChange& change) {
-  if (!findings::changed(list, change, findings::kPolicy.most_known_good)) {
-    throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged",
-                findings::kPolicy.most_known_good);
+void insist_on_room(const KnownGoodList& list, findings::KnownGoodChange change) {
+  constexpr size_t kMost = findings::kPolicy.most_known_good;
+  if (findings::changed(list, change, kMost)) return;
+  if (!std::exchange(change.bound, {}).names.empty() && findings::changed(list, change, kMost)) {
+    throw Error(Code::kInvalid, "a token that is bound to sites may have {} entries",
+                kMost / findings::kShareOneIn);
   }
+  throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged", kMost);
 }
 
 // An entry that excuses only traffic with one end in the sites, and names no other.
@@ -132,46 +134,44 @@ bool is_own(const SiteScope& scope, const KnownGoodEntry& entry) {
 }
 
 // The table of networks may since have given an entry's hosts to another site.
-KnownGoodList seen_by(const std::optional<FindingScope>& scope, KnownGoodList list) {
+KnownGoodList seen_by(const Services& services, const Caller& caller, const KnownGoodList& list) {
+  const auto scope = SiteScope::of(caller, services.networks, {});
   if (!scope) return list;
-  const auto is_other = [&](const std::string& site) { return !scope->sites().has_site(site); };
-  std::erase_if(list, [&](const KnownGoodEntry& it) {
-    return !is_own(scope->sites(), it) ||
-           (!it.sites.empty() && std::ranges::all_of(it.sites, is_other));
-  });
-  for (KnownGoodEntry& it : list) {
-    std::erase_if(it.sites, is_other);
-    if (scope->names_foreign_host(it.reason)) it.reason.clear();
+  const flows::Sites sites = services.queries.sites();
+  KnownGoodList seen;
+  for (const KnownGoodEntry& entry : list) {
+    if (!is_own(*scope, entry) ||
+        !(entry.sites.empty() || findings::share_a_site(entry.sites, caller.sites))) {
+      continue;
+    }
+    KnownGoodEntry& it = seen.emplace_back(entry);
+    std::erase_if(it.sites, [&](const std::string& site) { return !scope->has_site(site); });
+    if (names_others(it.reason, *scope, sites)) it.reason.clear();
   }
-  return list;
+  return seen;
 }
 
-// No site may fill the list that all share.
-void insist_on_own(const FindingScope& scope, const KnownGoodList& list,
-                   const findings::KnownGoodChange& change) {
+void insist_on_own(const SiteScope& scope, const findings::KnownGoodChange& change) {
   for (const KnownGoodList* entries : {&change.add, &change.remove}) {
     for (const KnownGoodEntry& entry : *entries) {
-      if (is_own(scope.sites(), entry)) continue;
+      if (is_own(scope, entry)) continue;
       throw Rejection(403,
                       fmt::format("the entry for {} is not only of this token's sites: its host "
                                   "or its peer must be, as with the peer ::/0@{}",
-                                  entry.host, scope.sites().names().front()));
+                                  entry.host, scope.names().front()));
     }
   }
-  const size_t most = findings::kPolicy.most_known_good / kOwnOneIn;
-  if (!change.add.empty() && !findings::changed(seen_by(scope, list), change, most))
-    throw Error(Code::kInvalid, "a token that is bound to sites may have {} entries", most);
 }
 
 void get_list(const Services& services, Call& call) {
-  const auto list = services.findings.known_good({});
-  reply_with(seen_by(FindingScope::of(services, call.caller(), {}), *list), time(nullptr), call);
+  reply_with(seen_by(services, call.caller(), *services.findings.known_good({})), time(nullptr),
+             call);
 }
 
 void change_list(const Services& services, Call& call) {
   const auto now = static_cast<uint64_t>(time(nullptr));
   findings::KnownGoodChange change{entries_of(call, "add", now), entries_of(call, "remove", now),
-                                   now};
+now, {call.caller().sites}};
   if (change.empty()) {
     throw Error(Code::kInvalid,
                 "give the change as ?add=A,B&remove=C, or as a JSON body with add or remove");
@@ -190,14 +190,17 @@ void change_list(const Services& services, Call& call) {
     entry.time = now;
   }
   insist_on_room({}, change);
-  const auto scope = FindingScope::of(services, call.caller(), {});
-  if (scope) insist_on_own(*scope, *services.findings.known_good({}), change);
+  if (const auto scope = SiteScope::of(call.caller(), services.networks, {})) {
+    insist_on_own(*scope, change);
+    // The record checks the share again, once every node is at protocol 9.
+    insist_on_room(*services.findings.known_good({}), change);
+  }
   const auto list = services.findings.known_good(change);
   insist_on_room(*list, change);
   if (!std::ranges::includes(scopes_of(*list), scopes_of(change.add)))
     throw Error(Code::kConflict,
                 "another change came at the same time: read the list, and try again");
-  reply_with(seen_by(scope, *list), now, call);
+  reply_with(seen_by(services, call.caller(), *list), now, call);
 }
 
 }  // namespace

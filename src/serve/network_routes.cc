@@ -65,17 +65,15 @@ json::array describe(const Services& services, networks::MaxMind& maxmind, const
   networks::Table::Finder finder(*table);
   const std::vector<networks::Origin> origins = maxmind.look_up(addresses);
   const Caller& caller = call.caller();
-  const auto is_shown = [&](std::string_view site) {
-    return !caller.is_bound() || std::ranges::binary_search(caller.sites, site);
-  };
+  std::optional<SiteScope> scope;
+  if (caller.is_bound()) scope.emplace(caller.sites, services.networks.host_sets(table, {}));
+  const auto is_shown = [&](std::string_view site) { return !scope || scope->has_site(site); };
   json::array documents;
   for (size_t i = 0; i < hosts.size(); ++i) {
     if (!hosts[i].site.empty()) insist_on_site(caller, hosts[i].site);
-    networks::Description it = finder.describe({addresses[i], hosts[i].site}, is_shown);
-    // A private host of no site is the operator's own.
-    if (caller.is_bound() &&
-        (it.site.empty() ? flows::is_private(addresses[i]) : !is_shown(it.site)))
-      it = {};
+    const bool is_seen = !scope || !hosts[i].site.empty() || scope->sees_name_of(addresses[i]);
+    const networks::Description it =
+        is_seen ? finder.describe({addresses[i], hosts[i].site}, is_shown) : networks::Description();
     const networks::Origin& origin = origins[i];
     documents.push_back(json::object{{"name", or_null(it.name)},
                                      {"site", or_null(it.site)},

@@ -27,7 +27,10 @@ class NetworkService {
   virtual Replaced replace(Bytes csv) = 0;
 
   // By the table that is known().
-  HostSets host_sets(const flows::Sites& sites) { return {cache_, known(), sites}; }
+  HostSets host_sets(const flows::Sites& sites) { return host_sets(known(), sites); }
+  HostSets host_sets(Shared<networks::Table> table, const flows::Sites& sites) {
+    return {cache_, std::move(table), sites};
+  }
 
  private:
   HostSetCache cache_;

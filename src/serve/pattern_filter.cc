@@ -65,7 +65,7 @@ bool hide(ShownPattern& shown, const Networks& hidden) {
 }  // namespace
 
 PatternFilter::PatternFilter(const Call& call, const flows::Sites& sites, const Services& services)
-    : findings_(call, sites, services.findings.triage(), services),
+    : findings_(call, sites, services),
       hidden_(call.list("hide"), sites),
       sets_(findings_.host_sets()),
       period_seconds_(patterns::period_seconds(services.cluster.settings().schema.bin_seconds())),
@@ -101,7 +101,7 @@ std::vector<ShownPattern> PatternFilter::choose(const View& view) const {
     if (!pattern->closed.empty()) newest = std::max(newest, pattern->closed.last_seen());
     ShownPattern shown{pattern->id, born, pattern->whole()};
     if (shown.block.last_seen() + period_seconds_ <= window_start) continue;
-    if (findings_.scope() == nullptr || narrow(shown, findings_.scope()->sites()))
+    if (findings_.scope() == nullptr || narrow(shown, *findings_.scope()))
       seen.push_back(std::move(shown));
   }
   std::vector<patterns::Merit> merits;

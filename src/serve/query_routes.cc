@@ -83,12 +83,12 @@ struct FindingBoxes {
   size_t rough = 0;  // The findings that know their labels only roughly.
 };
 
-FindingBoxes boxes_of(std::span<const findings::Packed* const> chosen, Key window_start,
+FindingBoxes boxes_of(std::span<const findings::Packed> chosen, Key window_start,
                       size_t most_ranges) {
   FindingBoxes all;
   size_t ranges = 0;
-  for (const findings::Packed* packed : chosen) {
-    const findings::Finding it = packed->unpack();
+  for (const findings::Packed& packed : chosen) {
+    const findings::Finding it = packed.unpack();
     bool is_exact = true;
     query::Box box;
     query::Box with_expired;

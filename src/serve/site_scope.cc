@@ -4,15 +4,28 @@
 
 namespace tidecp::serve {
 
+using findings::Networks;
+
 std::optional<SiteScope> SiteScope::of(const Caller& caller, NetworkService& networks,
                                        const flows::Sites& sites) {
   if (!caller.is_bound()) return std::nullopt;
-  const HostSets sets = networks.host_sets(sites);
-  return SiteScope(caller.sites, sets.of_sites(caller.sites), sets.of_other_sites(caller.sites));
+  return SiteScope(caller.sites, networks.host_sets(sites));
+}
+
+Networks SiteScope::own_among(const Networks& hosts) const {
+  return Networks::of(Networks::of(own_->left_of(hosts.ranges())).left_of(hosts.ranges()));
+}
+
+Networks SiteScope::not_foreign_among(const Networks& hosts) const {
+  return own_among(hosts).with(of_any_site_->left_of(hosts.ranges()));
+}
+
+bool SiteScope::sees_name_of(Key host) const {
+  return own_->contains(host) || !(of_any_site_->contains(host) || flows::is_private(host));
 }
 
 flows::KeyRanges SiteScope::peers() const {
-  const findings::Networks others = findings::Networks::of(own_->left_of({&kSitedKeys, 1}));
+  const Networks others = Networks::of(own_->left_of({&kSitedKeys, 1}));
   return flows::KeyRanges(others.left_of({&kAllKeys, 1}));
 }
 
@@ -30,7 +43,7 @@ bool SiteScope::is_own(const flows::Network& network) const {
 
 bool SiteScope::is_foreign(const flows::Network& network) const {
   if (!network.site.empty()) return !has_site(network.site);
-  return foreign_->left_of({&network.addresses, 1}).empty();
+  return !own_->meets(network.addresses) && of_any_site_->left_of({&network.addresses, 1}).empty();
 }
 
 void insist_on_site(const Caller& caller, std::string_view site) {

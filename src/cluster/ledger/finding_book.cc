@@ -79,7 +79,7 @@ void FindingBook::apply(const Entry& entry, const PackedSurvey& survey) {
   change_book([&](findings::Book& next) {
     next.skip_to(state.versions.least);
     next.apply(survey.update, state.next_version(), share_of_limits(state),
-               state.roster.protocol() >= kLevel7);
+               state.roster.protocol());
   });
   const std::vector<Version> readable = choose_listed_versions(state);
   change_book([&](findings::Book& next) { next.keep_lists_of(readable); });

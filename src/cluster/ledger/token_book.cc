@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/ledger/state.h"
+
 namespace tidecp::ledger {
 namespace {
 
@@ -16,6 +18,15 @@ bool make_room(access::Tokens& tokens, int64_t now) {
                return it.second.standing == kRevoked ||
                       (access::is_person(it.first) && it.second.has_expired(now));
              }) > 0;
+}
+
+// Those whose order is not known began before all others, and go by their ends.
+Bytes oldest_session(const access::Token& person) {
+  const auto age = [&order = person.session_order](const auto& session) {
+    const auto place = std::ranges::find(order, session.first);
+    return std::pair(place == order.end() ? -1 : place - order.begin(), session.second);
+  };
+  return std::ranges::min_element(person.sessions, {}, age)->first;
 }
 
 void date_by_sessions(access::Token& person) {
@@ -44,20 +55,21 @@ void TokenBook::apply(const Entry& /*entry*/, const Reinstate& reinstate) {
   move(reinstate.name, kSuspended, kActive);
 }
 
-void TokenBook::apply(const Entry& /*entry*/, const BeginSession& begin) {
+void TokenBook::apply(const Entry& entry, const BeginSession& begin) {
   access::Tokens next = *named;
   access::Token person = begin.token;
   if (const auto old = next.find(begin.name); old != next.end()) {
     if (old->second.hash != person.hash && old->second.standing != kRevoked) return;
     person.sessions = old->second.sessions;
+    person.session_order = old->second.session_order;
   } else if (!make_room(next, person.created)) {
     return;
   }
   auto& sessions = person.sessions;
   std::erase_if(sessions, [&](const auto& it) { return it.second <= person.created; });
-  if (sessions.size() >= access::kMaxSessions)
-    sessions.erase(
-        std::ranges::min_element(sessions, {}, [](const auto& it) { return it.second; }));
+  if (sessions.size() >= access::kMaxSessions) sessions.erase(oldest_session(person));
+  std::erase_if(person.session_order, [&](const Bytes& it) { return !sessions.contains(it); });
+  if (entry.state.roster.protocol() >= kLevel9) person.session_order.push_back(begin.session);
   sessions[begin.session] = person.until.value_or(0);
   date_by_sessions(person);
   next[begin.name] = std::move(person);

@@ -87,11 +87,11 @@ void gather(const findings::Book& book, std::map<Subject, std::vector<const Pack
   }
 }
 
-void make_room(Triage& triage, const findings::Book& book) {
+void make_room(Triage& triage, const findings::Book& book, const findings::SiteNames& sites = {}) {
   absl::flat_hash_set<Subject> remembered;
   for (const findings::Revision& it : book.history().all())
     remembered.insert({it.finding.subject(), case_key(it.finding)});
-  triage.make_room([&](const Subject& it) { return remembered.contains(it); }, {});
+  triage.make_room([&](const Subject& it) { return remembered.contains(it); }, {}, sites);
 }
 
 }  // namespace
@@ -99,7 +99,7 @@ void make_room(Triage& triage, const findings::Book& book) {
 void TriageBook::apply(const Entry& entry, const Judge& judge) {
   Triage next = *cases;
   if (!next.record(judge.subject, judge.decision, {})) {
-    make_room(next, *entry.state.findings.book);
+    make_room(next, *entry.state.findings.book, judge.decision.bound.names);
     next.record(judge.subject, judge.decision, {});
   }
   cases = Shared(std::move(next));

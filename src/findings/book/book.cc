@@ -87,7 +87,6 @@ Book Book::excerpt(Version version) const {
 
 uint64_t Book::announce(Event event) {
   event.number = next_id_++;
-  if (is_of_one_source(event.finding.kind)) event.finding.whole = {};
   events_.add(std::move(event));
   return events_.last();
 }
@@ -137,13 +136,14 @@ void Book::put(const Update::Put& put, Version from) {
   last_.edit(put.finding.id) = std::move(next);
 }
 
-void Book::apply(const Update& update, Version from, double share, bool keeps_whole_events) {
+void Book::apply(const Update& update, Version from, double share, uint32_t level) {
   for (const Update::End& it : update.ended) end(it, from);
   for (const Update::Put& it : update.put) {
     if (static_cast<size_t>(it.finding.kind) < kKindNames.size()) put(it, from);
   }
   extents_[from] = update.extent;
-  events_.trim(keeps_whole_events ? share * kPolicy.most_whole_event_bytes : 0);
+  if (level < kLevel9) events_.shorten_scans();
+  events_.trim(level >= kLevel7 ? share * kPolicy.most_whole_event_bytes : 0);
   if (!update.ended.empty()) trim_history(share);
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 
+#include "base/protocol.h"
 #include "findings/book/events.h"
 
 namespace tidecp::findings {
@@ -101,8 +102,9 @@ class Book {
   Book excerpt(Version version) const;
 
   // Makes the changes for the versions from `from` on. Ended findings, and the whole ones of
-  // events, keep to that share of Policy's limits on their bytes. 0.6.0 keeps none of the latter.
-  void apply(const Update& update, Version from, double share = 1, bool keeps_whole_events = true);
+  // events, keep to that share of Policy's limits on their bytes. Events keep none below level 7 of
+  // the protocol, and none of one source's scans below level 9.
+  void apply(const Update& update, Version from, double share = 1, uint32_t level = kLevel9);
 
   // Lets go of what none of these versions lists, nor the next. They ascend.
   bool has_lists_beyond(std::span<const Version> readable) const;

@@ -28,6 +28,13 @@ Packed Events::whole_finding_of(const Event& event) const {
   return finding;
 }
 
+void Events::shorten_scans() {
+  const auto is_scan = [](const Event& it) { return is_of_one_source(it.finding.kind); };
+  for (const Event& it : whole_.all() | std::views::filter(is_scan))
+    whole_bytes_ -= it.finding.whole.size();
+  whole_.erase_if(is_scan);
+}
+
 void Events::trim(size_t most_whole_bytes) {
   size_t count = 0;
   kept_.visit_from(0, [&](const Event& event) {

@@ -20,6 +20,9 @@ class Events {
   Packed whole_finding_of(const Event& event) const;
   size_t whole_bytes() const { return whole_bytes_; }
 
+  // Lets go of the whole findings of one source's scans.
+  void shorten_scans();
+
   // Forgets the oldest, down to Policy's limits. Whole findings have a room of their own, so they
   // push out no event.
   void trim(size_t most_whole_bytes);

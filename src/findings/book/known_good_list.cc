@@ -9,6 +9,22 @@ namespace {
 constexpr uint8_t kHasEnd = 1;
 constexpr uint8_t kHasSites = 2;
 
+using Entries = std::map<KnownGoodEntry::Scope, KnownGoodEntry>;
+
+// Whether at most so many entries count, once those of them that have ended have made room.
+bool fit(Entries& entries, auto counts, size_t most, uint64_t now) {
+  size_t counted = 0;
+  std::multimap<uint64_t, KnownGoodEntry::Scope> ended;
+  for (const auto& [scope, entry] : entries) {
+    if (!counts(entry)) continue;
+    ++counted;
+    if (entry.has_ended(now)) ended.emplace(*entry.until, scope);
+  }
+  for (auto it = ended.begin(); it != ended.end() && counted > most; ++it)
+    counted -= entries.erase(it->second);
+  return counted <= most;
+}
+
 }  // namespace
 
 void KnownGoodEntry::write(wire::Writer& writer) const {
@@ -41,7 +57,7 @@ KnownGoodEntry::Scope KnownGoodEntry::scope() const {
 
 std::optional<KnownGoodList> changed(const KnownGoodList& list, const KnownGoodChange& change,
                                      size_t most) {
-  std::map<KnownGoodEntry::Scope, KnownGoodEntry> next;
+  Entries next;
   for (const KnownGoodEntry& entry : list) next[entry.scope()] = entry;
   for (const KnownGoodEntry& entry : change.remove) next.erase(entry.scope());
   for (KnownGoodEntry entry : change.add) {
@@ -50,13 +66,12 @@ std::optional<KnownGoodList> changed(const KnownGoodList& list, const KnownGoodC
       entry.reason = listed.reason;
     listed = std::move(entry);
   }
-  std::multimap<uint64_t, KnownGoodEntry::Scope> ended;
-  for (const auto& [scope, entry] : next) {
-    if (entry.has_ended(change.now)) ended.emplace(*entry.until, scope);
-  }
-  for (auto it = ended.begin(); it != ended.end() && next.size() > most; ++it)
-    next.erase(it->second);
-  if (next.size() > most) return std::nullopt;
+  const auto is_own = [&](const KnownGoodEntry& it) {
+    return share_a_site(it.sites, change.bound.names);
+  };
+  if (!change.add.empty() && !fit(next, is_own, most / kShareOneIn, change.now)) return std::nullopt;
+  if (!fit(next, [](const KnownGoodEntry& /*entry*/) { return true; }, most, change.now))
+    return std::nullopt;
   const auto entries = std::views::values(next);
   return KnownGoodList(entries.begin(), entries.end());
 }

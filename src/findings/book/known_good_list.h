@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "findings/book/bound_sites.h"
 #include "findings/known_good.h"
 
 namespace tidecp::findings {
@@ -47,12 +48,14 @@ struct KnownGoodChange {
   KnownGoodList add;
   KnownGoodList remove;  // Only their scopes matter.
   uint64_t now = 0;
+  BoundSites bound;
 
   bool empty() const { return add.empty() && remove.empty(); }
 };
 
 // The list after a change, in the order of its scopes. Entries that have ended make room, the first
-// to end first. Gives nothing if it would still have more than `most`.
+// to end first. Gives nothing if it would still have more than `most`, or if a bound token has
+// added some, and its sites would have more than their share of that.
 std::optional<KnownGoodList> changed(const KnownGoodList& list, const KnownGoodChange& change,
                                      size_t most);
 

@@ -16,6 +16,15 @@ constexpr uint64_t kResendSeconds = 600;
 // About what each takes in memory besides its text. They are fixed, since every node must agree.
 constexpr size_t kCaseBytes = 192;
 constexpr size_t kNoteBytes = 80;
+constexpr size_t kSiteBytes = 32;
+
+constexpr uint8_t kHasSites = 0x40;  // It is added to the status of a case whose sites follow.
+
+size_t bytes_in(const SiteNames& sites) {
+  size_t total = 0;
+  for (const std::string& site : sites) total += kSiteBytes + site.size();
+  return total;
+}
 
 }  // namespace
 
@@ -32,10 +41,42 @@ bool Case::shows(const Decision& decision) const {
          (note.text.empty() || std::ranges::any_of(notes, is_same));
 }
 
+bool Case::has_part_of(const SiteNames& some) const {
+  const auto is_theirs = [&](const SiteNames& it) { return share_a_site(it, some); };
+  return is_theirs(sites.status) || is_theirs(sites.owner) ||
+         std::ranges::any_of(std::views::values(sites.notes), is_theirs);
+}
+
 size_t Case::bytes() const {
-  size_t total = kCaseBytes + owner.size();
+  size_t total = kCaseBytes + owner.size() + bytes_in(sites.status) + bytes_in(sites.owner);
+  for (const SiteNames& it : std::views::values(sites.notes)) total += bytes_in(it);
   for (const Note& note : notes) total += kNoteBytes + note.author.size() + note.text.size();
   return total;
+}
+
+void Case::write(wire::Writer& writer) const {
+  const bool has_sites = sites != Authorship();
+  writer.varint(static_cast<uint8_t>(status) | (has_sites ? kHasSites : 0));
+  writer.put(owner);
+  writer.put(notes);
+  writer.put(changed);
+  if (has_sites) writer.put(sites);
+}
+
+Case Case::read(wire::Reader& reader) {
+  const auto status = reader.get<uint8_t>();
+  Case it{static_cast<Status>(status & ~kHasSites), reader.get<std::string>(),
+          reader.get<std::vector<Note>>(), reader.get<uint64_t>()};
+  if ((status & kHasSites) != 0) it.sites = reader.get<Authorship>();
+  return it;
+}
+
+size_t Triage::bytes_of(const SiteNames& sites) const {
+  size_t bytes = 0;
+  for (const auto& [number, shard] : shards_) {
+    for (const auto& [subject, it] : *shard) bytes += it->has_part_of(sites) ? it->bytes() : 0;
+  }
+  return bytes;
 }
 
 uint8_t Triage::shard_of(const Subject& subject) {
@@ -63,13 +104,21 @@ std::optional<Subject> Triage::last_key_of(const Subject& subject) const {
 }
 
 bool Triage::record(const Subject& key, const Decision& decision, const Limits& limits) {
-  Case next = of(key);
-  next.status = decision.status.value_or(next.status);
-  next.owner = decision.owner.value_or(next.owner);
+  const SiteNames& sites = decision.bound.names;
+  const Case& old = of(key);
+  Case next = old;
+  if (decision.status) std::tie(next.status, next.sites.status) = std::tie(*decision.status, sites);
+  if (decision.owner) std::tie(next.owner, next.sites.owner) = std::tie(*decision.owner, sites);
   next.changed = decision.note.time;
   if (!next.shows(decision)) {
+    if (!sites.empty()) next.sites.notes[next.notes.size()] = sites;
     next.notes.push_back(decision.note);
     if (next.bytes() > limits.case_bytes) return true;
+  }
+  const size_t held = old.has_part_of(sites) ? old.bytes() : 0;
+  if (!sites.empty() && next.bytes() > held &&
+      bytes_of(sites) + next.bytes() - held > limits.bytes / kShareOneIn) {
+    return false;
   }
   return put(key, std::move(next), limits.bytes);
 }
@@ -84,7 +133,8 @@ bool Triage::put(const Subject& key, Case next, size_t most_bytes) {
   return true;
 }
 
-void Triage::make_room(absl::FunctionRef<bool(const Subject&)> is_wanted, const Limits& limits) {
+void Triage::make_room(absl::FunctionRef<bool(const Subject&)> is_wanted, const Limits& limits,
+                       const SiteNames& sites) {
   std::vector<std::pair<uint64_t, Subject>> unwanted;
   for (const auto& [number, shard] : shards_) {
     for (const auto& [subject, it] : *shard) {
@@ -94,7 +144,7 @@ void Triage::make_room(absl::FunctionRef<bool(const Subject&)> is_wanted, const 
   std::ranges::sort(unwanted);
   std::map<uint8_t, Shard> thinned;
   for (const auto& [time, subject] : unwanted) {
-    if (bytes_ <= limits.bytes / 8 * 7) break;
+    if (bytes_ <= limits.bytes / 8 * 7 && !of(subject).has_part_of(sites)) continue;
     bytes_ -= of(subject).bytes();
     const uint8_t number = shard_of(subject);
     thinned.try_emplace(number, *shards_[number]).first->second.erase(subject);

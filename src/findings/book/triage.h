@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/shared.h"
+#include "findings/book/bound_sites.h"
 #include "findings/packed.h"
 
 namespace tidecp::findings {
@@ -30,6 +31,17 @@ struct Decision {
   std::optional<Status> status;
   std::optional<std::string> owner;
   Note note;
+  BoundSites bound;
+};
+
+// The sites of the bound tokens that have written each part of a case. Cases have them from
+// protocol 9 on.
+struct Authorship {
+  SiteNames status;
+  SiteNames owner;
+  std::map<uint64_t, SiteNames> notes;  // By a note's place.
+
+  bool operator==(const Authorship&) const = default;
 };
 
 struct Case {
@@ -37,10 +49,15 @@ struct Case {
   std::string owner;  // Empty for nobody.
   std::vector<Note> notes;
   uint64_t changed = 0;  // In epoch seconds.
+  Authorship sites;
 
   // Whether it shows the decision. A note that its author repeats within minutes is a resend.
   bool shows(const Decision& decision) const;
+  bool has_part_of(const SiteNames& some) const;
   size_t bytes() const;
+
+  void write(wire::Writer& writer) const;
+  static Case read(wire::Reader& reader);
 };
 
 // The key of one finding's case is its subject, with its id above the low byte of `port.high`.
@@ -67,12 +84,15 @@ class Triage {
   // Returns false, with no effect, if all cases together would take more bytes.
   bool put(const Subject& key, Case next, size_t most_bytes);
 
-  // Returns false, with no effect, if all cases together have no room for it. It also has no effect
-  // if its own case is full.
+  // Returns false, with no effect, if all cases together have no room for it, or if the cases in
+  // which its sites have a part would pass their share. It also has no effect if its own case is
+  // full.
   bool record(const Subject& key, const Decision& decision, const Limits& limits);
 
   // Frees an eighth of the room, as far as cases that are not wanted allow, the oldest first.
-  void make_room(absl::FunctionRef<bool(const Subject&)> is_wanted, const Limits& limits);
+  // Those in which these sites have a part all go.
+  void make_room(absl::FunctionRef<bool(const Subject&)> is_wanted, const Limits& limits,
+                 const SiteNames& sites = {});
 
   void write(wire::Writer& writer) const { writer.put(shards_); }
   static Triage read(wire::Reader& reader);
@@ -81,6 +101,7 @@ class Triage {
   using Shard = std::map<Subject, Shared<Case>>;
 
   static uint8_t shard_of(const Subject& subject);
+  size_t bytes_of(const SiteNames& sites) const;
 
   // A change copies only one of them.
   std::map<uint8_t, Shared<Shard>> shards_;

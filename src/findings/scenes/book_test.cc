@@ -129,7 +129,7 @@ TEST_F(BookTest, TheWholeFindingsOfEventsKeepToTheirOwnRoom) {
 }
 
 TEST_F(BookTest, EventsHaveNoWholeFindingsBesideAnEarlierRelease) {
-  book.apply(large_beacons(1), 1, 1, false);
+  book.apply(large_beacons(1), 1, 1, kLevel6);
   EXPECT_FALSE(is_whole(book, 1));
 }
 
