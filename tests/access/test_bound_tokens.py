@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from contextlib import closing
 from ipaddress import IPv4Address, IPv4Network
 from pathlib import Path
-from urllib.parse import quote
 
 import pytest
 
@@ -23,6 +22,7 @@ from support.access import PREVIOUS, Secured, await_findings, client_for, make_k
 from support.api import ask, latest, put
 from support.browser import Browser
 from support.console import browser
+from support.customers import every_route
 from support.receivers import Plant, plant
 from support.trial import TIDECP, StartCluster, run, tidecp
 from tidecp import Client
@@ -115,10 +115,6 @@ def provider(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Provider]:
 
 
 def test_no_route_shows_another_site(provider: Provider) -> None:
-    """The node lists its routes in its metrics, so one that is added later is walked too."""
-    metrics = provider.ask("GET", "/metrics", token=provider.admin).text
-    patterns = set(re.findall(r'tidecp_http_requests_total\{route="(/v1/[^"]*)"', metrics)) | {"/metrics"}
-    assert len(patterns) > 45
     hosts = ["10.1.0.1@north", "198.51.100.9", SERVER, "192.0.2.5", "10.76.0.1@south", "203.0.113.1", "172.31.0.1"]
     values: dict[str, list[object]] = {"version": ["latest"], "id": list(range(1, 12)), "address": [*hosts]}
     values |= {"producer": ["n", "south:1", "p"], "label": [*hosts], "mode": ["src"], "hour": [FIRST_HOUR]}
@@ -129,23 +125,16 @@ def test_no_route_shows_another_site(provider: Provider) -> None:
     }
     tokens = (provider.north, provider.token("feed@north", "ingest", "north"))
     served = set()
-    for pattern in sorted(patterns):
-        paths = [pattern]
-        for name, fixed in re.findall(r"\{(\w+)(=\w+)?\}", pattern):
-            texts = [fixed[1:]] if fixed else values.get(name, [1])
-            paths = [it.replace(f"{{{name}{fixed}}}", quote(str(text))) for it in paths for text in texts]
-        allowed = provider.ask("OPTIONS", paths[0]).headers["allow"].split(", ")
-        for method in sorted(set(allowed) - {"HEAD"}):
-            for path, token in ((path, token) for path in paths for token in tokens):
-                for body in bodies.get(path, [None]):
-                    reply = provider.ask(method, path, body, token)
-                    if f"{method} {pattern}" not in NARROWED:
-                        assert reply.status == 403, (method, path)
-                    elif reply.status != 403:
-                        served.add(f"{method} {pattern}")
-                    # A reply may repeat the name that was asked for.
-                    told = reply.text.replace('"producer": "south:1", "admitted": [], "receipts": []', "")
-                    assert not OF_OTHERS.search(told), (method, path, body, reply.text)
+    for method, pattern, path in every_route(provider.secured, values):
+        for token, body in itertools.product(tokens, bodies.get(path, [None])):
+            reply = provider.ask(method, path, body, token)
+            if f"{method} {pattern}" not in NARROWED:
+                assert reply.status == 403, (method, path)
+            elif reply.status != 403:
+                served.add(f"{method} {pattern}")
+            # A reply may repeat the name that was asked for.
+            told = reply.text.replace('"producer": "south:1", "admitted": [], "receipts": []', "")
+            assert not OF_OTHERS.search(told), (method, path, body, reply.text)
     assert served == NARROWED
 
 
@@ -293,6 +282,9 @@ def test_anothers_address_is_seen_however_a_note_spells_it(provider: Provider) -
     )
     own = [form.format(it) for form in forms for it in (OWN_SCANNER, "198.51.100.1", "2001:db8::1")]
     others = [form.format(it) for form in forms for it in ("10.76.0.5@south", "203.0.113.1", "fd00::1@south")]
+    others += ["10.76.0.0/16@south", "10.76.0.5:445@south", "[fd00::1]:445@south", "10.76.0.x@south", "10.76.0.5/32@east"]
+    others += ["https://x/#/lookup/10.76.0.5%40south", "?to=%2Flookup%2F10.76.0.5%2540south", "?host=a%2C203.0.113.1"]
+    own += ["10.1.0.0/16@north", "10.1.0.1:445@north", "10.1.0.1%40north", "ann@example.com", "100%"]
     for note in (*others, "203.0.113.1.443", "203.0.113[.]1", "203.0.113.1-9", " ".join(own)):
         admin.triage(finding, note=note)
     notes = [it["text"] for it in north.finding(finding)["notes"]]

@@ -1,0 +1,104 @@
+"""One customer does not harm another, and gets all of its own alerts."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from promises.nemesis import kill, start
+from support.customers import Customers, beacon
+from support.trial import StartCluster
+
+TABLE = "network,site,tags\n81.2.3.0/24,north,\n50.2.3.0/24,south,\n60.1.1.1,,threat\n"
+SERVER = "203.0.113.7"
+
+
+@pytest.fixture
+def world(start_cluster: StartCluster, tmp_path: Path) -> Customers:
+    return Customers(start_cluster, tmp_path, TABLE)
+
+
+def scattered(chance: random.Random, count: int) -> list[str]:
+    return [f"{chance.randrange(11, 100)}.{chance.randrange(4, 256)}.{chance.randrange(256)}.7" for _ in range(count)]
+
+
+# A small node has room for the whole findings of only a few of these events.
+@pytest.mark.parametrize(("flags", "hosts"), [((), 100), (("--memory-limit-mb", 200), 6000)])
+def test_events_pass_just_the_filters_that_their_findings_do(
+    start_cluster: StartCluster, tmp_path: Path, flags: tuple[object, ...], hosts: int
+) -> None:
+    world, chance = Customers(start_cluster, tmp_path, TABLE, *flags), random.Random(hosts)
+    for _ in range(2):
+        for i in range(20):
+            own = [f"81.2.3.{it}" for it in chance.sample(range(256), 3)] if i % 2 else []
+            world.send("", [(f"203.0.113.{i}", it, 23, 0, 1) for it in own + scattered(chance, hosts // 2 + 30)])
+        assert len(world.findings()) == 20
+    for who, query, count in (("north", "", 10), ("south", "", 0), ("admin", "site=north", 10)):
+        events = world.get(who, f"/v1/events?{query}")["events"]
+        assert {it["finding"]["id"] for it in events} == {it["id"] for it in world.findings(who, query)}
+        assert len(world.findings(who, query)) == count
+    for query in ("site=south", "tag=threat", "host=70.1.0.0/16"):
+        assert world.get("admin", f"/v1/events?{query}")["events"] == []
+    told = {host for it in world.get("north", "/v1/events")["events"] for host in it.get("new", it["finding"])["dst"]}
+    assert told == {host for it in world.findings("north") for host in it["dst"]}
+
+
+@pytest.mark.parametrize(("site", "caller"), [("south", "10.2.0.5"), ("", "50.2.3.4"), ("", "172.31.0.5")])
+def test_a_sites_verdict_binds_nobody_else(world: Customers, site: str, caller: str) -> None:
+    def statuses() -> dict[str, list[str]]:
+        found = {who: [it["status"] for it in world.findings(who)] for who in ("north", "south", "admin")}
+        assert all(len(world.findings(who, "status=new")) == it.count("new") for who, it in found.items())
+        return found
+
+    world.send("north", beacon("10.1.0.1", SERVER))
+    path = f"/v1/findings/{world.findings()[0]['id']}"
+    world.get("north", path, {"status": "false", "owner": "Ann of North"}, "PATCH")
+    assert statuses() == {"north": ["false"], "south": [], "admin": ["false"]}
+    world.send(site, beacon(caller, SERVER))
+    south = [] if caller.startswith("172.") else ["new"]
+    assert statuses() == {"north": ["false"], "south": south, "admin": ["new"]}
+
+    # Then it is no longer north's at all.
+    world.get("admin", "/v1/known-good?add=10.1.0.1@north", method="POST")
+    world.send(site, beacon(caller, SERVER, hours=[6]))
+    kill(world.secured.cluster.nodes)
+    start(world.secured.cluster.nodes)
+    assert statuses() == {"north": [], "south": south, "admin": ["new"]}
+    assert not any(it["owner"] for it in world.findings("south"))
+    world.get("admin", path, {"status": "confirmed"}, "PATCH")
+    assert statuses()["south"] == ["confirmed"] * len(south)
+
+
+def test_changes_at_once_do_not_pass_a_sites_share_of_known_good(start_cluster: StartCluster, tmp_path: Path) -> None:
+    world = Customers(start_cluster, tmp_path, TABLE, nodes=3)
+
+    def add(number: int) -> int:
+        hosts = [f"10.{number}.{it >> 8}.{it & 255}@north" for it in range(300)]
+        return world.ask("north", "POST", "/v1/known-good", {"add": [{"host": hosts}]}, number % 3).status
+
+    for _ in range(8):
+        with ThreadPoolExecutor(6) as pool:
+            assert sorted(pool.map(add, range(6))) == [200] + [400] * 5
+        hosts = [it["host"] for it in world.get("north", "/v1/known-good")["entries"]]
+        assert len(hosts) == 300
+        world.get("north", "/v1/known-good", {"remove": [{"host": hosts}]}, "POST")
+
+
+def test_a_site_has_a_share_of_the_room_for_triage(world: Customers) -> None:
+    for site in ("north", "south"):
+        world.send(site, [(f"10.0.0.{i}", "10.0.1.1", port, 0, 1) for i in range(40) for port in range(1, 70)])
+    notes = [(it["id"], f"{i:16000}") for it in world.findings("north") for i in range(15)]
+    taken = [world.ask("north", "PATCH", f"/v1/findings/{it}", {"note": text}).status for it, text in notes]
+    assert set(taken) == {200, 409}
+    assert 7.5 < taken.count(200) * 16000 / 2**20 < 8
+    world.get("south", f"/v1/findings/{world.findings('south')[0]['id']}", {"note": notes[0][1]}, "PATCH")
+
+
+@pytest.mark.parametrize("field", ["owner", "note"])
+def test_no_control_character_reaches_a_terminal(world: Customers, field: str) -> None:
+    world.send("north", beacon("10.1.0.1", SERVER))
+    path = f"/v1/findings/{world.findings()[0]['id']}"
+    for control in "\x1b\x7f\x80\x9b\x9f":
+        assert f"U+{ord(control):04X}" in world.ask("north", "PATCH", path, {field: f"a{control}b"}).json()["error"]
+    world.get("north", path, {field: "Zoë\u00a0Łukasz ‛"}, "PATCH")
