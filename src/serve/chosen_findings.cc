@@ -23,9 +23,8 @@ std::optional<std::set<uint64_t>> wanted_findings(const Body& body, const flows:
   return ids;
 }
 
-std::vector<Packed> findings_of(const Services& services, const Caller& caller,
-                                       const View& view, std::set<uint64_t> ids,
-                                       tensor::Times times) {
+std::vector<Packed> findings_of(const Services& services, const Caller& caller, const View& view,
+                                std::set<uint64_t> ids, tensor::Times times) {
   const bool also_ended = times.first < view.info().window_start;
   const Version version = view.info().version;
   const bool takes_any = ids.empty();

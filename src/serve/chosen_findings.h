@@ -17,7 +17,7 @@ std::optional<std::set<uint64_t>> wanted_findings(const Body& body, const flows:
 // With no ids, those that the view lists, and the expired ones if the times reach into the history.
 // A bound caller has only what it sees of them. Throws kNotFound.
 std::vector<findings::Packed> findings_of(const Services& services, const Caller& caller,
-                                                 const View& view, std::set<uint64_t> ids,
-                                                 tensor::Times times);
+                                          const View& view, std::set<uint64_t> ids,
+                                          tensor::Times times);
 
 }  // namespace tidecp::serve

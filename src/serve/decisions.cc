@@ -12,7 +12,7 @@ findings::Decision decision_of(const Call& call) {
   const Body& body = call.body();
   findings::Decision decision{.note = {call.caller().name, static_cast<uint64_t>(time(nullptr)),
                                        body.printable("note", kMaxNoteBytes, "\t\r\n")},
-      .bound = {call.caller().sites}};
+                              .bound = {call.caller().sites}};
   if (const auto status = body.text("status")) decision.status = findings::status_named(*status);
   if (body.has("owner")) decision.owner = body.printable("owner", kMaxOwnerBytes, "");
   if (!decision.status && !decision.owner && decision.note.text.empty())
@@ -29,7 +29,8 @@ void insist_on_room(const findings::Triage& triage, const findings::Subject& sub
   if (triage.of(subject).shows({.note = decision.note}) && again.of(subject).shows(decision))
     return;
   throw Error(Code::kConflict,
-              "nothing was changed: a finding's notes may take {} KiB, and all triage {} MiB, of which a site may have an eighth",
+              "nothing was changed: a finding's notes may take {} KiB, and all triage {} MiB, of "
+              "which a site may have an eighth",
               kLimits.case_bytes >> 10, kLimits.bytes >> 20);
 }
 

@@ -62,8 +62,9 @@ void post_decompose(const Services& services, Call& call) {
     const std::vector all = findings_of(services, call.caller(), view, *wanted, query.times);
     std::vector<const findings::Packed*> findings(all.size());
     std::ranges::transform(all, findings.begin(), [](const auto& it) { return &it; });
-    chosen = decompose::cells_of(std::move(findings), query.times, view.info().window_start.value_or(Key()),
-                                 services.queries.policy());
+    chosen =
+        decompose::cells_of(std::move(findings), query.times,
+                            view.info().window_start.value_or(Key()), services.queries.policy());
     query::keep_to(std::move(chosen.boxes), settings.schema.modes(), query);
     return query;
   };

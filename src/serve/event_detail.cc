@@ -12,7 +12,8 @@ void clear_gaps(KeySet& set, const std::vector<Key>& list, uint64_t count, const
   if (list.size() >= count) return;
   const Networks gaps = Networks::of(later.left_of(set.ranges()));
   const Networks left = Networks::of(gaps.left_of(set.ranges()), list);
-  if (left.size() >= count) set = {KeySet::of(left.ranges(), SIZE_MAX).packed, left.size() == count};
+  if (left.size() >= count)
+    set = {KeySet::of(left.ranges(), SIZE_MAX).packed, left.size() == count};
 }
 
 }  // namespace

@@ -126,9 +126,8 @@ json::object FindingWriter::listed(const FindingView& shown) const {
   add_names(item, finding.src, finding.dst);
   if (shown.unknown.flows) {
     item["counts"].at("flows") = nullptr;
-    item["reason"] = shown.is_part
- ? "It has hosts of others too, so its figures are left out."
-                         : "There was no room for its figures without the hidden hosts.";
+    item["reason"] = shown.is_part ? "It has hosts of others too, so its figures are left out."
+                                   : "There was no room for its figures without the hidden hosts.";
   }
   if (shown.is_shared) item["shared"] = true;
   if (finding.looks_like != findings::Likeness::kNone)

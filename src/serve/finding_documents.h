@@ -17,8 +17,8 @@ struct FindingWriter {
   // Components that this version has retired are left out. An event has none, and never changes.
   const VersionInfo* version = nullptr;
   const TriageView* triage = nullptr;  // An event has none either.
-  Shared<networks::Table> networks;          // It names the hosts.
-  const SiteScope* scope = nullptr;       // That of a bound token.
+  Shared<networks::Table> networks;    // It names the hosts.
+  const SiteScope* scope = nullptr;    // That of a bound token.
 
   json::object listed(const FindingView& shown) const;
   json::object in_history(const findings::Revision& revision, const FindingView& shown) const;

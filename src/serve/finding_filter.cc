@@ -99,8 +99,7 @@ FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites)
     statuses_.push_back(findings::status_named(name));
 }
 
-FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites,
-                             const Services& services)
+FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites, const Services& services)
     : FindingFilter(call, sites) {
   scope_ = SiteScope::of(call.caller(), services.networks, sites);
   triage_.emplace(services.findings.triage(), services, sites, scope());
@@ -142,7 +141,8 @@ bool FindingFilter::has_component(const Packed& finding) const {
 }
 
 std::optional<FindingFilter::Passed> FindingFilter::pass(const Packed& finding) const {
-  if ((since_ && finding.born <= *since_) || !has_labels(finding) || !has_component(finding) || !has_case(finding)) {
+  if ((since_ && finding.born <= *since_) || !has_labels(finding) || !has_component(finding) ||
+      !has_case(finding)) {
     return std::nullopt;
   }
   const auto with_score = [&](float score) {
@@ -175,9 +175,9 @@ FindingView FindingFilter::unfiltered(const Packed& finding) const {
 Packed FindingFilter::finding_of(const findings::Event& event,
                                  const findings::Events& events) const {
   const Packed& summary = event.finding;
-  const bool may_matter =
-      scope_ ? summary.names_any(scope_->own())
-             : findings::may_hide(summary, hidden_) || ((port_ || !sets_.empty()) && has_labels(summary));
+  const bool may_matter = scope_ ? summary.names_any(scope_->own())
+                                 : findings::may_hide(summary, hidden_) ||
+                                       ((port_ || !sets_.empty()) && has_labels(summary));
   return may_matter ? detailed_finding_of(event, events, *latest_) : summary;
 }
 

@@ -54,7 +54,9 @@ class FindingFilter {
   FindingView shown(const findings::Packed& finding) const { return view(finding).value(); }
 
   // Whether the caller may know of a finding, whatever the filters.
-  bool is_seen(const findings::Packed& finding) const { return !scope_ || view_of(finding, scope()); }
+  bool is_seen(const findings::Packed& finding) const {
+    return !scope_ || view_of(finding, scope());
+  }
 
   // A finding that has not passed. If it is not seen either, only its id, kind and times are left.
   FindingView unfiltered(const findings::Packed& finding) const;

@@ -166,7 +166,8 @@ void judge_finding(const Services& services, Call& call) {
   const findings::Decision decision = decision_of(call);
   const auto view = services.versions.view({});
   const Found found = find_in(services, *view, call);
-  if (found.scope && TriageView({}, services, view->notation().sites(), &*found.scope).is_shared(found.shown))
+  if (found.scope &&
+      TriageView({}, services, view->notation().sites(), &*found.scope).is_shared(found.shown))
     throw Rejection(403, "this finding has hosts of others too, and all share its triage");
   const auto triage = services.findings.judge({found.shown.case_key, decision});
   insist_on_room(*triage, found.shown.case_key, decision);

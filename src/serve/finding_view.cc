@@ -133,8 +133,9 @@ std::optional<Finding> beacon_of(const Finding& whole, const OwnLabels& own) {
                           .port = whole.port.front(),
                           .is_rare = whole.detail.is_rare,
                           .other_destinations = {whole.dst.begin() + 1, whole.dst.end()}};
-  for (size_t place = 0; findings::Caller& caller : callers_of(whole)) {
-    const float score = place < whole.caller_scores.size() ? whole.caller_scores[place] : whole.score;
+  for (size_t place = 0; findings::Caller & caller : callers_of(whole)) {
+    const float score =
+        place < whole.caller_scores.size() ? whole.caller_scores[place] : whole.score;
     if (own.sources.contains(caller.source)) beacon.members.push_back({std::move(caller), score});
     ++place;
   }
@@ -247,7 +248,8 @@ findings::Packed span_of_part(const findings::Packed& finding, FindingView part)
     if (!is_beacon) it.detail.hosts = whole.detail.hosts;
   }
   if (it.port.empty())
-    std::tie(it.port, it.ports, it.detail.ports) = std::tie(whole.port, whole.ports, whole.detail.ports);
+    std::tie(it.port, it.ports, it.detail.ports) =
+        std::tie(whole.port, whole.ports, whole.detail.ports);
   if (part.unknown.flows) it.flows = whole.flows;
   it.detail.targets = whole.detail.targets;
   it.standing = whole.standing;

@@ -123,7 +123,8 @@ void insist_on_room(const KnownGoodList& list, findings::KnownGoodChange change)
     throw Error(Code::kInvalid, "a token that is bound to sites may have {} entries",
                 kMost / findings::kShareOneIn);
   }
-  throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged", kMost);
+  throw Error(Code::kInvalid, "the list would pass {} hosts and networks, so it is unchanged",
+              kMost);
 }
 
 // An entry that excuses only traffic with one end in the sites, and names no other.
@@ -170,8 +171,8 @@ void get_list(const Services& services, Call& call) {
 
 void change_list(const Services& services, Call& call) {
   const auto now = static_cast<uint64_t>(time(nullptr));
-  findings::KnownGoodChange change{entries_of(call, "add", now), entries_of(call, "remove", now),
-now, {call.caller().sites}};
+  findings::KnownGoodChange change{
+      entries_of(call, "add", now), entries_of(call, "remove", now), now, {call.caller().sites}};
   if (change.empty()) {
     throw Error(Code::kInvalid,
                 "give the change as ?add=A,B&remove=C, or as a JSON body with add or remove");

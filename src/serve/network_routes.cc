@@ -72,8 +72,9 @@ json::array describe(const Services& services, networks::MaxMind& maxmind, const
   for (size_t i = 0; i < hosts.size(); ++i) {
     if (!hosts[i].site.empty()) insist_on_site(caller, hosts[i].site);
     const bool is_seen = !scope || !hosts[i].site.empty() || scope->sees_name_of(addresses[i]);
-    const networks::Description it =
-        is_seen ? finder.describe({addresses[i], hosts[i].site}, is_shown) : networks::Description();
+    const networks::Description it = is_seen
+                                         ? finder.describe({addresses[i], hosts[i].site}, is_shown)
+                                         : networks::Description();
     const networks::Origin& origin = origins[i];
     documents.push_back(json::object{{"name", or_null(it.name)},
                                      {"site", or_null(it.site)},

@@ -9,7 +9,9 @@ namespace {
 void insist_on_own_rows(const SiteScope& scope, const tensor::Entries& entries) {
   for (size_t i = 0; i < entries.size(); ++i) {
     const std::array ends{entries.keys[flows::kSrc][i], entries.keys[flows::kDst][i]};
-    const auto is_own = [&](Key host) { return flows::is_private(host) || scope.own().contains(host); };
+    const auto is_own = [&](Key host) {
+      return flows::is_private(host) || scope.own().contains(host);
+    };
     if (std::ranges::any_of(ends, is_own) ||
         std::ranges::none_of(ends, [&](Key host) { return scope.is_foreign(host); })) {
       continue;

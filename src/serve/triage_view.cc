@@ -37,9 +37,9 @@ std::string plain_text(std::string_view text) {
   std::string plain;
   for (const char letter : text) {
     plain.push_back(letter);
-    for (size_t size = plain.size(); size >= 3 && plain[size - 3] == '%' &&
-                                     absl::ascii_isxdigit(plain[size - 2]) &&
-                                     absl::ascii_isxdigit(plain[size - 1]);
+    for (size_t size = plain.size();
+         size >= 3 && plain[size - 3] == '%' && absl::ascii_isxdigit(plain[size - 2]) &&
+         absl::ascii_isxdigit(plain[size - 1]);
          size = plain.size()) {
       plain.replace(size - 3, 3, absl::HexStringToBytes(plain.substr(size - 2)));
     }

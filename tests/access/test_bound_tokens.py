@@ -282,7 +282,13 @@ def test_anothers_address_is_seen_however_a_note_spells_it(provider: Provider) -
     )
     own = [form.format(it) for form in forms for it in (OWN_SCANNER, "198.51.100.1", "2001:db8::1")]
     others = [form.format(it) for form in forms for it in ("10.76.0.5@south", "203.0.113.1", "fd00::1@south")]
-    others += ["10.76.0.0/16@south", "10.76.0.5:445@south", "[fd00::1]:445@south", "10.76.0.x@south", "10.76.0.5/32@east"]
+    others += [
+        "10.76.0.0/16@south",
+        "10.76.0.5:445@south",
+        "[fd00::1]:445@south",
+        "10.76.0.x@south",
+        "10.76.0.5/32@east",
+    ]
     others += ["https://x/#/lookup/10.76.0.5%40south", "?to=%2Flookup%2F10.76.0.5%2540south", "?host=a%2C203.0.113.1"]
     own += ["10.1.0.0/16@north", "10.1.0.1:445@north", "10.1.0.1%40north", "ann@example.com", "100%"]
     for note in (*others, "203.0.113.1.443", "203.0.113[.]1", "203.0.113.1-9", " ".join(own)):

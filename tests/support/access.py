@@ -49,7 +49,9 @@ def client_for(cluster: Cluster, keys: Path, site: str, role: str) -> Client:
 class Secured:
     def __init__(self, start_cluster: StartCluster, folder: Path, *flags: object, nodes: int = 3) -> None:
         self.keys = make_keys(folder / "keys")
-        self.cluster = start_cluster(nodes, "--credentials", self.keys, *flags, transport=transport_for(self.keys, "admin"))
+        self.cluster = start_cluster(
+            nodes, "--credentials", self.keys, *flags, transport=transport_for(self.keys, "admin")
+        )
 
     @property
     def as_admin(self) -> tuple[object, ...]:

@@ -69,7 +69,8 @@ std::optional<KnownGoodList> changed(const KnownGoodList& list, const KnownGoodC
   const auto is_own = [&](const KnownGoodEntry& it) {
     return share_a_site(it.sites, change.bound.names);
   };
-  if (!change.add.empty() && !fit(next, is_own, most / kShareOneIn, change.now)) return std::nullopt;
+  if (!change.add.empty() && !fit(next, is_own, most / kShareOneIn, change.now))
+    return std::nullopt;
   if (!fit(next, [](const KnownGoodEntry& /*entry*/) { return true; }, most, change.now))
     return std::nullopt;
   const auto entries = std::views::values(next);
