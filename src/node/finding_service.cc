@@ -5,7 +5,6 @@ namespace tidecp::node {
 FindingService::Events FindingService::events() {
   const auto [book, sites] = locked(env_, [&]() LOCKED {
     const ledger::State& state = ledger_.state();
-    readiness_.insist_on_upgrade("events", kLevel7);
     return std::pair(state.findings.book, state.sites.known);
   });
   return {book->events(), sites};
@@ -36,8 +35,6 @@ Shared<findings::KnownGoodList> FindingService::known_good(findings::KnownGoodCh
   return locked(env_, [&]() LOCKED {
     readiness_.await_arrival();
     ledger_.confirm();
-    if (std::ranges::any_of(change.add, [](const auto& it) { return !it.sites.empty(); }))
-      readiness_.insist_on_upgrade("known-good entries of some sites", kLevel8);
     if (ledger_.state().roster.protocol() < kLevel9) change.bound = {};
     if (!change.empty()) ledger_.propose(ledger::Excuse{change});
     return ledger_.state().findings.known_good();

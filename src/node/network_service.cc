@@ -103,7 +103,6 @@ NetworkService::Replaced NetworkService::replace(Bytes csv) {
   const absl::Cleanup finish = [this] { is_replacing_ = false; };
   env_.locked([&]() LOCKED {
     readiness_.await_quorum();
-    readiness_.insist_on_upgrade("tables of networks", kLevel8);
     readiness_.refuse_if_restoring();
   });
   const size_t most = most_bytes();

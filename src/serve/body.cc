@@ -77,12 +77,10 @@ bool Body::flag(std::string_view name) const {
 std::string Body::printable(std::string_view name, size_t most, std::string_view controls) const {
   std::string all = text(name).value_or("");
   if (all.size() > most) throw Error(Code::kInvalid, "{} may have at most {} bytes", name, most);
-  // JSON is UTF-8, in which the controls from U+0080 on begin with the byte C2.
-  for (uint8_t before = 0; const uint8_t byte : all) {
-    const bool is_control = absl::ascii_iscntrl(byte) || (before == 0xc2 && byte < 0xa0);
-    if (is_control && controls.find(static_cast<char>(byte)) == std::string_view::npos)
-      throw Error(Code::kInvalid, "{} has the control character U+{:04X}", name, byte);
-    before = byte;
+  for (const char c : all) {
+    if (absl::ascii_iscntrl(c) && controls.find(c) == std::string_view::npos)
+      throw Error(Code::kInvalid, "{} has the control character U+{:04X}", name,
+                  static_cast<int>(c));
   }
   return all;
 }

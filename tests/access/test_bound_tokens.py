@@ -118,7 +118,7 @@ def test_no_route_shows_another_site(provider: Provider) -> None:
     hosts = ["10.1.0.1@north", "198.51.100.9", SERVER, "192.0.2.5", "10.76.0.1@south", "203.0.113.1", "172.31.0.1"]
     values: dict[str, list[object]] = {"version": ["latest"], "id": list(range(1, 12)), "address": [*hosts]}
     values |= {"producer": ["n", "south:1", "p"], "label": [*hosts], "mode": ["src"], "hour": [FIRST_HOUR]}
-    bodies: dict[str, list[Json]] = {
+    bodies: dict[str, list[Json | None]] = {
         "/v1/query": [{}, {"findings": True}, {"tag": "southern"}, {"src": ["::/0@south"]}, {"direction": "internal"}],
         "/v1/decompose": [{"top": 1000}, {"findings": True, "top": 1000}],
         "/v1/hosts": [{"hosts": [it for it in hosts if "south" not in it]}],

@@ -8,7 +8,7 @@ import pytest
 
 from promises.nemesis import kill, start
 from support.customers import Customers, beacon
-from support.trial import StartCluster
+from support.trial import StartCluster, tidecp
 
 TABLE = "network,site,tags\n81.2.3.0/24,north,\n50.2.3.0/24,south,\n60.1.1.1,,threat\n"
 SERVER = "203.0.113.7"
@@ -95,10 +95,11 @@ def test_a_site_has_a_share_of_the_room_for_triage(world: Customers) -> None:
     world.get("south", f"/v1/findings/{world.findings('south')[0]['id']}", {"note": notes[0][1]}, "PATCH")
 
 
-@pytest.mark.parametrize("field", ["owner", "note"])
-def test_no_control_character_reaches_a_terminal(world: Customers, field: str) -> None:
+def test_no_control_character_of_a_customers_reaches_a_terminal(world: Customers) -> None:
     world.send("north", beacon("10.1.0.1", SERVER))
-    path = f"/v1/findings/{world.findings()[0]['id']}"
-    for control in "\x1b\x7f\x80\x9b\x9f":
-        assert f"U+{ord(control):04X}" in world.ask("north", "PATCH", path, {field: f"a{control}b"}).json()["error"]
-    world.get("north", path, {field: "Zoë\u00a0Łukasz ‛"}, "PATCH")
+    number, text = world.findings()[0]["id"], "Zo\xeb\x80\x9b2J\x9f\xa0\u011b"
+    world.get("north", f"/v1/findings/{number}", {"owner": text, "note": text}, "PATCH")
+    world.get("north", "/v1/known-good", {"add": {"host": "10.1.9.9@north", "reason": text}}, "POST")
+    for command in (["findings"], ["triage", number], ["known-good"]):
+        printed = tidecp(*command, *world.secured.as_admin)
+        assert ("Zo\xeb\\u0080\\u009b2J\\u009f\xa0\u011b" in printed, "\x9b" in printed) == (True, False), command

@@ -153,9 +153,9 @@ def comparable(value: Any) -> Any:
     return {name: comparable(it) for name, it in value.items() if name not in left_out}
 
 
-def announced(events: list[Json]) -> dict[str, set[object]]:
+def announced(events: list[Json]) -> dict[str, set[tuple[str, str]]]:
     """Surveys cut the growth into events as they happen to come, but each must have something new."""
-    labels: dict[str, set[object]] = defaultdict(set)
+    labels: dict[str, set[tuple[str, str]]] = defaultdict(set)
     for event in events:
         told = {(mode, it) for mode in ("src", "dst") for it in event["finding"][mode]}
         known = labels[subject_of(event["finding"])]
@@ -172,7 +172,7 @@ def requests(world: Customers, others: list[str]) -> Iterator[tuple[str, str, st
     values: dict[str, list[Any]] = {"version": ["latest"], "id": ids, "address": hosts, "producer": ["south", "core"]}
     groups: list[Json] = [{"tag": "secret"}, {"tag": "web"}, {"direction": "inbound"}, {"src": others}, {"dst": others}]
     groups += [{"findings": True}, *({"findings": [it]} for it in ids)]
-    bodies: dict[str, list[Json]] = {
+    bodies: dict[str, list[Any]] = {
         "POST /v1/query": [{"limit": 10000, **it} for it in [{}, *groups]],
         "POST /v1/decompose": [{"rank": 2, "top": 1000}],
         "POST /v1/hosts": [{"hosts": [it for it in hosts if "@south" not in it]}],

@@ -61,7 +61,7 @@ class Customers:
 
 
 def every_route(secured: Secured, values: Mapping[str, Sequence[object]]) -> Iterator[tuple[str, str, str]]:
-    """Each method, pattern and path. A node lists its routes in its metrics, so one that is added later is walked too."""
+    """Each method, pattern and path. A node lists its routes in its metrics, so a later one is walked too."""
     admin = (secured.keys / "admin.token").read_text().strip()
     metrics = secured.ask(admin, "GET", "/metrics").text
     patterns = set(re.findall(r'tidecp_http_requests_total\{route="(/v1/[^"]*)"', metrics)) | {"/metrics"}

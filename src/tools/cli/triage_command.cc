@@ -17,15 +17,9 @@ struct TriageOptions {
   json::object change;
 };
 
-// An analyst's text, with every line indented, and nothing in it that could move the cursor.
+// An analyst's text, with every line indented.
 std::string quoted(const json::value& text) {
-  std::vector<std::pair<std::string, std::string>> changes{
-      {"\r\n", "\n  "}, {"\n", "\n  "}, {"\r", "\n  "}};
-  for (int control = 0x80; control < 0xa0; ++control) {
-    changes.emplace_back(std::string{'\xc2', static_cast<char>(control)},
-                         fmt::format("\\u{:04x}", control));
-  }
-  return absl::StrReplaceAll(plain(text), changes);
+  return absl::StrReplaceAll(plain(text), {{"\r\n", "\n  "}, {"\n", "\n  "}, {"\r", "\n  "}});
 }
 
 void run(const TriageOptions& options) {
