@@ -171,9 +171,9 @@ def requests(world: Customers, others: list[str]) -> Iterator[tuple[str, str, st
     hosts = ["10.1.0.1@north", "10.1.1.1@north", str(NORTH[100]), "192.0.2.10", "192.0.2.20", "172.31.0.7", *others[:9]]
     values: dict[str, list[Any]] = {"version": ["latest"], "id": ids, "address": hosts, "producer": ["south", "core"]}
     groups: list[Json] = [{"tag": "secret"}, {"tag": "web"}, {"direction": "inbound"}, {"src": others}, {"dst": others}]
-    groups += [{"findings": True}, *({"findings": [it]} for it in ids)]
+    groups += [{}, {"findings": True}, *({"findings": [it]} for it in ids)]
     bodies: dict[str, list[Any]] = {
-        "POST /v1/query": [{"limit": 10000, **it} for it in [{}, *groups]],
+        "POST /v1/query": [{"limit": 10000, **it} for it in groups],
         "POST /v1/decompose": [{"rank": 2, "top": 1000}],
         "POST /v1/hosts": [{"hosts": [it for it in hosts if "@south" not in it]}],
         "PATCH /v1/findings/{id}": [{"owner": "ann"}],

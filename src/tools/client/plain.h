@@ -24,7 +24,8 @@ inline std::string with_controls_escaped(std::string_view text) {
 // A string without its quotes, or a number.
 inline std::string plain(const boost::json::value& value) {
   if (value.is_double()) return fmt::to_string(value.get_double());
-  return value.is_string() ? with_controls_escaped(value.get_string()) : boost::json::serialize(value);
+  return value.is_string() ? with_controls_escaped(value.get_string())
+                           : boost::json::serialize(value);
 }
 
 // A host with its name, if `names` has one for it, as in "10.0.0.1 (Mail server)".
