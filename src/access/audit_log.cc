@@ -230,7 +230,7 @@ std::string AuditLog::line_of(const Request& request) {
     if (body.size() > kMostBodyBytes)
       absl::RemoveExtraAsciiWhitespace(&body);  // It would hide the rest.
     entry["body"] = in_ascii(std::string_view(body).substr(0, kMostBodyBytes));
-    entry["body_bytes"] = request.body.size();
+    entry["body_bytes"] = request.body.size() + request.further_body_bytes;
   }
   if (!request.error.empty()) entry["error"] = in_ascii(request.error);
   return json::serialize(entry) + "\n";

@@ -17,6 +17,7 @@ struct Request {
   std::string target;
   std::string body;
   std::string error;  // Why it was refused or failed. Empty in the line that precedes the work.
+  size_t further_body_bytes = 0;  // Beyond those in `body`.
 };
 
 // A line begins with its id, which is its time, node and count at a fixed width. So lines sort by

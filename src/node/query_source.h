@@ -90,6 +90,8 @@ class QuerySource {
   query::Memory memory_{policy_.memory_bytes};
   query::Cores cores_{env_, policy_};
   std::map<uint64_t, query::Effort*> running_;
+  bool runs_large_query_ = false;
+  const std::unique_ptr<Signal> large_query_ended_ = env_.make_signal();
   Expiring<query::Result> parts_{env_, policy_.longest};
 };
 

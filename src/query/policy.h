@@ -29,6 +29,11 @@ struct Policy {
   // A larger result is kept for paging only while half of the memory stays free.
   uint64_t small_result_rows = 100'000;
 
+  // A node asks one query at a time whose sets have more ranges, and works on one at a time. Its
+  // copies of them take about 130 bytes a range.
+  static constexpr size_t kLargeQueryRanges = 16'384;
+  static constexpr size_t kEncodedRangeBytes = 15;
+
   // Of decompositions. Every owner is sent the findings' ranges of keys.
   uint64_t most_decomposed_cells = 2'000'000;
   int most_decompositions = 8;  // At once, so that they leave threads for queries.

@@ -10,6 +10,7 @@ bool is_query(const Route& route, const Call& call) {
   const auto is_given = [&](const char* name) { return call.takes(name) && call.text(name); };
   return route.work == Work::kQuery || route.work == Work::kDrillDown ||
          route.work == Work::kExport || is_given("label") || is_given("host") ||
+         route.pattern.starts_with("/v1/hosts") ||
          (route.audience == Audience::kAdmin && route.pattern != "/v1/audit");
 }
 
@@ -36,7 +37,9 @@ void audited(AccessService& access, const Route& route, Call& call,
   const bool changes = route.is_write() && route.audience != Audience::kCollector;
   if (!changes && (call.caller().name.empty() || !is_query(route, call))) return answer();
   access::Request request = request_of(call);
-  if (route.work != Work::kBatch) request.body = call.exchange().peek_body();
+  const BytesView body = call.exchange().peek_body();
+  request.body = body.substr(0, kMaxQueryBytes);  // Only a table of networks is longer.
+  request.further_body_bytes = body.size() - request.body.size();
   const AccessService::Series series = changes ? kChanges : kQueries;
   // A bad disk must not keep the operator from revoking a token, or removing this node.
   call.caller().is_operator() ? log_if_possible(access, series, request)

@@ -5,6 +5,7 @@
 #include "flows/field.h"
 #include "flows/number.h"
 #include "flows/timestamp.h"
+#include "query/policy.h"
 #include "serve/site_scope.h"
 
 namespace tidecp::serve {
@@ -106,6 +107,17 @@ tensor::Times CellFilter::times_at(const VersionInfo& info) const {
   if (*end_ <= times.first) times.first.low = std::max<uint64_t>(times.first.low, 1);
   times.last = {0, std::max(*end_, times.first).low - 1};
   return times;
+}
+
+void CellFilter::await_turn(Budget::Lease& turn, const View& view, const Caller& caller,
+                            NetworkService& networks) const {
+  const flows::Sites& sites = view.notation().sites();
+  const auto [at_either, sources, destinations] = ends_.sets(caller, networks, sites);
+  size_t ranges = sources ? sources->ranges().size() + destinations->ranges().size() : 0;
+  for (const HostSet& set : at_either) ranges += set->ranges().size();
+  if (const auto scope = SiteScope::of(caller, networks, sites))
+    ranges += scope->own().ranges().size();
+  if (ranges > query::Policy::kLargeQueryRanges) turn.grow_to(1);
 }
 
 query::Query CellFilter::at(const View& view, const Caller& caller, NetworkService& networks,

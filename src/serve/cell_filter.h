@@ -19,6 +19,10 @@ class CellFilter {
   // Throws kInvalid, or a Rejection of 403 if the caller may not ask that.
   CellFilter(const Body& body, const Caller& caller, const flows::Schema& schema);
 
+  // Waits for a turn, if the sets of hosts that at() will copy are large. Throws kUnavailable.
+  void await_turn(Budget::Lease& turn, const View& view, const Caller& caller,
+                  NetworkService& networks) const;
+
   // It keeps a bound caller to its sites. It runs in a node's task, which a Rejection would stop.
   query::Query at(const View& view, const Caller& caller, NetworkService& networks,
                   std::vector<uint8_t> group_by) const;

@@ -92,10 +92,15 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
           return std::chrono::steady_clock::now() > from && has_hung_up();
         });
   }
-  // A turn comes before the body is read, so that one address can fill neither threads nor memory.
-  const auto turns = plan.work == Work::kSignIn ? workers_.sign_ins_of(socket_.origin()) : nullptr;
+  // A turn comes before the body is read, so that one caller can fill neither threads nor memory.
+  const auto turns = plan.customer.empty() ? nullptr : workers_.turns_of(plan.customer, plan.work);
   std::optional<Quota::Lease> turn;
   if (turns) co_await turn.emplace(*turns, socket_).grow_to(1);
+  std::optional<SignInLine::Place> sign_in;
+  if (plan.work == Work::kSignIn) {
+    co_await sign_in.emplace(workers_.sign_ins(), socket_).await_turn();
+    message.watch_client([&sign_in] { return sign_in->is_displaced(); });
+  }
   const bool is_small_batch = plan.work == Work::kBatch && message.declared_length().value_or(
                                                                SIZE_MAX) < policy_.small_body_bytes;
   memory.emplace(is_small_batch ? workers_.small_body_memory() : workers_.memory(plan.work),
@@ -121,6 +126,7 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
       Bytes().swap(message.body());
     });
   }
+  if (sign_in && message.status() == 200) sign_in->note_success();
 }
 
 // A header of the usual size never waits for room, and is counted only while it is half read. A

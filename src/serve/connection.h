@@ -14,6 +14,9 @@ struct Plan {
   std::function<void()> answer;  // It replies. If it throws instead, the client gets the error.
   std::function<void()> done;    // Optional. It is called once a reply has ended, whole or not.
 
+  // Requests with the same name here share a part of the threads. Empty for no such bound.
+  std::string customer;
+
   // Work other than a batch gets its body only until it has more bytes than this. With zero it gets
   // none.
   size_t most_body_bytes = 0;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 namespace tidecp::serve {
@@ -41,6 +42,20 @@ Covers Covers::with(const Coverage& changed) const {
   }
   next.append(*this, copied, size());
   return next;
+}
+
+Covers Covers::only(absl::FunctionRef<bool(std::string_view)> is_wanted) const {
+  Covers part;
+  for (size_t i = 0; i < size(); ++i) {
+    // A producer's name has no space.
+    const std::string_view member = members(i, i + 1);
+    const std::string_view key = member.substr(0, member.find(": "));
+    if (key.find('\\') == key.npos ? is_wanted(key.substr(1, key.size() - 2))
+                                   : is_wanted(boost::json::parse(key).get_string())) {
+      part.append(*this, i, i + 1);
+    }
+  }
+  return part;
 }
 
 std::string_view Covers::members(size_t first, size_t end) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 #include <mutex>
 
@@ -13,6 +15,8 @@ class Covers {
  public:
   // These producers' ranges replace any that they had. One with no ranges is left out.
   [[nodiscard]] Covers with(const Coverage& changed) const;
+
+  [[nodiscard]] Covers only(absl::FunctionRef<bool(std::string_view producer)> is_wanted) const;
 
   // Without the braces.
   std::string_view all() const { return members(0, size()); }

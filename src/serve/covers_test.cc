@@ -30,6 +30,10 @@ TEST(Covers, UpdatesGiveTheSameTextAsAFreshStart) {
     covers = covers.with(changed);
     ASSERT_EQ(covers.all(), Covers().with(all).all());
     ASSERT_EQ(parse(covers.all()), all);
+    const auto is_wanted = [](std::string_view name) { return name.size() == 2; };
+    Coverage some = all;
+    std::erase_if(some, [&](const auto& it) { return !is_wanted(it.first); });
+    ASSERT_EQ(parse(covers.only(is_wanted).all()), some);
   }
 }
 

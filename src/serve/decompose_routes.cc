@@ -68,8 +68,11 @@ void post_decompose(const Services& services, Call& call) {
     query::keep_to(std::move(chosen.boxes), settings.schema.modes(), query);
     return query;
   };
+  const auto least = services.versions.view(call.query());
+  Budget::Lease turn(services.networks.large_queries());
+  filter.await_turn(turn, *least, call.caller(), services.networks);
   const auto [view, times, model] =
-      services.queries.decompose(services.versions.view(call.query()), plan, request,
+      services.queries.decompose(least, plan, request,
                                  [&call] { return call.exchange().is_abandoned(); });
 
   json::object document = filter.describe(view->info().version, times, view->info().complete_from,

@@ -48,7 +48,7 @@ class Exchange {
   virtual void note_body_freed() = 0;
 
   // Whether this is a query of over a second ago, and the client has ended its side of the
-  // connection. Any thread may ask while the handler runs.
+  // connection, or a sign-in that has lost its place. Any thread may ask while the handler runs.
   virtual bool is_abandoned() const = 0;
 
   virtual void set_header(std::string_view name, std::string_view value) = 0;

@@ -54,8 +54,15 @@ struct ConnectionPolicy {
                                      {"queries", 16, 64},
                                      {"batches", 4096, 192},
                                      {"stalled uploads", 4, 0},
-                                     {"sign-ins", 16, 1}}};
-  size_t sign_ins_of_one_origin = 4;  // At once, since anyone may begin one.
+                                     {"sign-ins", 32, 1}}};
+
+  // The tokens that are bound to the same sites get one in so many threads of each kind.
+  static constexpr size_t kBoundThreadsOneIn = 4;
+
+  // At once. The other threads are for those that have lost their place, and are ending.
+  size_t sign_ins = 16;
+  size_t sign_ins_of_one_origin = 4;
+
   size_t header_mebibytes = 32;       // Of all the headers that are half read or large.
   size_t entry_mebibytes = 512;       // Of all batches, from their decoding to their admission.
 

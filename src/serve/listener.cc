@@ -36,7 +36,7 @@ Listener::~Listener() {
     acceptor_.close();
     tick_.cancel();
     for (Socket& client : clients_) client.cut();
-    workers_.for_each_quota([](Quota& quota) { quota.dismiss_waiters(); });
+    workers_.dismiss_waiters();
   });
   loop_.join();
 }
@@ -113,7 +113,7 @@ awaitable<void> Listener::watch_times() {
     for (Socket& client : clients_) {
       if (client.is_overdue(now)) client.expire();
     }
-    workers_.for_each_quota([now](Quota& quota) { quota.reclaim(now); });
+    workers_.review(now);
     tick_.expires_after(ConnectionPolicy::kTick);
     co_await tick_.async_wait(asio::use_awaitable);
   }

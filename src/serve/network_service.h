@@ -1,6 +1,8 @@
 #pragma once
 
+#include "serve/budget.h"
 #include "serve/host_sets.h"
+#include "serve/limits.h"
 
 namespace tidecp::serve {
 
@@ -32,8 +34,12 @@ class NetworkService {
     return {cache_, std::move(table), sites};
   }
 
+  // A query copies its sets of hosts at each step, so those with large ones take turns.
+  Budget& large_queries() { return large_queries_; }
+
  private:
   HostSetCache cache_;
+  Budget large_queries_{"queries by large sites or tags", 1, kPatience};
 };
 
 }  // namespace tidecp::serve

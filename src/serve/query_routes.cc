@@ -144,6 +144,8 @@ void post_query(const Services& services, Call& call) {
   const uint64_t question = caller.is_bound() ? mark_of(caller) | asked >> 32 : asked;
 
   const auto least = services.versions.view(call.query());
+  Budget::Lease turn(services.networks.large_queries());
+  if (!ticket) filter.await_turn(turn, *least, caller, services.networks);
   size_t rough = 0;
   const auto plan = [&](const View& view) {
     query::Query query = filter.at(view, call.caller(), services.networks, group_by);

@@ -69,6 +69,7 @@ class Server::Impl {
     const Route& route = route_for(call);
     plan.done = counting_as(route.pattern);
     if (route.audience != Audience::kAnyone) call.set_caller(identify(exchange, route));
+    plan.customer = fmt::to_string(fmt::join(call.caller().sites, ","));
     if (const std::string cause = objection(call.caller(), route); !cause.empty()) {
       plan.work = Work::kStatus;
       plan.answer = [this, cause, call]() mutable { forbid(services_.access, call, cause); };

@@ -43,10 +43,7 @@ void end_outdated_sessions(AccessService& access, const oidc::Person& person) {
 
 // Returns its secret.
 std::string begin_session(AccessService& access, const oidc::Person& person) {
-  if (!person.token) {
-    throw Rejection(403, fmt::format("none of the {} groups of {} has access to this cluster",
-                                     person.groups.size(), person.name));
-  }
+  if (!person.token) throw Rejection(403, person.cause);
   std::string secret = access::new_secret(person.name);
   const Bytes hash = access::hash_of(secret);
   const auto tokens =
@@ -63,19 +60,31 @@ std::string begin_session(AccessService& access, const oidc::Person& person) {
   return secret;
 }
 
+// Lines under a name that another account holds would pass for theirs, and push out their own.
+std::string audited_name(AccessService& access, const oidc::Person& person) {
+  const auto tokens = access.known_tokens().named;
+  const auto holder = tokens->find(person.name);
+  const bool is_anothers = holder != tokens->end() && holder->second.hash != person.account &&
+                           holder->second.standing != access::Standing::kRevoked;
+  return is_anothers ? person.name_by_subject() : person.name;
+}
+
 // The audit log gets who it was and what they were given, in place of the body's secrets.
 void finish(const Services& services, oidc::SignIn& sign_in, Call& call) {
   const oidc::Person person = sign_in.finish(
-      {needed(call, "attempt"), redirect_uri(call), needed(call, "state"), needed(call, "code")});
+      {needed(call, "attempt"), redirect_uri(call), needed(call, "state"), needed(call, "code"),
+       [&call] { return call.exchange().is_abandoned(); }});
   json::object facts{{"subject", person.subject}};
   if (person.token) {
     facts["role"] = access::name_of(person.token->role);
     facts["sites"] = json::value_from(person.token->sites);
   }
-  facts["groups"] = json::value_from(person.groups);
-  access::Request request{person.name, "POST", "/sign-in/finish", json::serialize(facts)};
+  facts["groups"] = person.groups ? json::value_from(*person.groups) : json::value();
+  access::Request request{audited_name(services.access, person), "POST", "/sign-in/finish",
+                          json::serialize(facts)};
   services.access.log(AccessService::Series::kChanges, request);
   try {
+    if (person.is_outage) throw Error(Code::kUnavailable, "{}", person.cause);
     end_outdated_sessions(services.access, person);
     call.reply(json::object{{"token", begin_session(services.access, person)}});
   } catch (const std::exception& error) {

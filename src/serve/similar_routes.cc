@@ -27,6 +27,8 @@ void get_similar(const Services& services, Call& call) {
   const auto least = services.versions.view(call.query());
   const Key host = least->notation().parse(flows::kSrc, address);
   const CellFilter window(Body(), call.caller(), schema);
+  Budget::Lease turn(services.networks.large_queries());
+  window.await_turn(turn, *least, call.caller(), services.networks);
   const auto [view, hosts] = services.queries.similar(
       least, [&](const View& it) { return window.at(it, call.caller(), services.networks, {}); },
       host, top, [&call] { return call.exchange().is_abandoned(); });

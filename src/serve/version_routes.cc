@@ -61,10 +61,11 @@ std::shared_ptr<const Covers> covers_for(const Services& services, const Call& c
                                          const View& view, CoversCache& cache) {
   const std::optional<std::string> producer = call.text("producer");
   if (!producer && !call.caller().is_bound()) return cache.of(view);
-  Coverage coverage = producer ? Coverage{{*producer, view.ranges_of(*producer)}} : view.coverage();
   const OwnProducers own(services, call.caller());
-  std::erase_if(coverage, [&](const auto& it) { return !own.has(it.first); });
-  return std::make_shared<Covers>(Covers().with(coverage));
+  const auto all = producer ? std::make_shared<const Covers>(
+                                  Covers().with({{*producer, view.ranges_of(*producer)}}))
+                            : cache.of(view);
+  return std::make_shared<Covers>(all->only([&](std::string_view it) { return own.has(it); }));
 }
 
 // `covers` can be megabytes, so it is shared by all requests as text, and joins the rest last.

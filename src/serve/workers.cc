@@ -20,11 +20,12 @@ Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
   }
 }
 
-std::shared_ptr<Quota> Workers::sign_ins_of(const std::string& origin) {
-  std::shared_ptr<Quota>& quota = sign_ins_[origin];
+std::shared_ptr<Quota> Workers::turns_of(const std::string& customer, Work work) {
+  std::shared_ptr<Quota>& quota = turns_[{customer, work}];
   if (!quota) {
-    quota = std::make_shared<Quota>("sign-ins from this address", policy_.sign_ins_of_one_origin,
-                                    policy_);
+    const auto& [name, threads, mebibytes] = policy_.work[static_cast<size_t>(work)];
+    const size_t turns = std::max<size_t>(threads / ConnectionPolicy::kBoundThreadsOneIn, 1);
+    quota = std::make_shared<Quota>(std::string(name) + " for this token's sites", turns, policy_);
   }
   return quota;
 }
@@ -61,8 +62,18 @@ void Workers::for_each_quota(absl::FunctionRef<void(Quota&)> visit) {
   visit(spool_space_);
   std::ranges::for_each(memory_, visit);
   std::ranges::for_each(threads_, visit);
-  std::erase_if(sign_ins_, [](const auto& it) { return it.second.use_count() == 1; });
-  for (const auto& [origin, quota] : sign_ins_) visit(*quota);
+  for (const auto& [key, quota] : turns_) visit(*quota);
+}
+
+void Workers::review(Time now) {
+  std::erase_if(turns_, [](const auto& it) { return it.second.use_count() == 1; });
+  for_each_quota([now](Quota& quota) { quota.reclaim(now); });
+  sign_ins_.review(now);
+}
+
+void Workers::dismiss_waiters() {
+  for_each_quota([](Quota& quota) { quota.dismiss_waiters(); });
+  sign_ins_.dismiss_waiters();
 }
 
 }  // namespace tidecp::serve

@@ -8,6 +8,7 @@
 #include "env/os/thread_cache.h"
 #include "serve/limits.h"
 #include "serve/quota.h"
+#include "serve/sign_in_line.h"
 #include "serve/spool.h"
 
 namespace tidecp::serve {
@@ -27,13 +28,16 @@ class Workers {
   Quota& memory(Work work) { return memory_[static_cast<size_t>(work)]; }
   Quota& threads(Work work) { return threads_[static_cast<size_t>(work)]; }
 
-  // The turns of one Socket::origin() at signing in. It lasts while somebody holds it.
-  std::shared_ptr<Quota> sign_ins_of(const std::string& origin);
+  SignInLine& sign_ins() { return sign_ins_; }
+
+  // One customer's turns at a kind of work. It lasts while somebody holds it.
+  std::shared_ptr<Quota> turns_of(const std::string& customer, Work work);
 
   // Runs `job` on another thread, and throws what it throws. The caller holds a lease of threads().
   awaitable<void> run(Work work, std::function<void()> job);
 
-  void for_each_quota(absl::FunctionRef<void(Quota&)> visit);
+  void review(Time now);  // Call it a few times a second.
+  void dismiss_waiters();
 
   // From their routing to the end of their replies. Any thread may read it.
   std::atomic<size_t> requests = 0;
@@ -42,6 +46,8 @@ class Workers {
   bool finishing = false;  // No connection takes a further request.
 
  private:
+  void for_each_quota(absl::FunctionRef<void(Quota&)> visit);
+
   const ConnectionPolicy& policy_;
   Quota header_memory_;
   Quota small_body_memory_;
@@ -49,7 +55,8 @@ class Workers {
   Quota spool_space_;
   std::deque<Quota> memory_;
   std::deque<Quota> threads_;
-  std::map<std::string, std::shared_ptr<Quota>> sign_ins_;
+  std::map<std::pair<std::string, Work>, std::shared_ptr<Quota>> turns_;
+  SignInLine sign_ins_{policy_};
   void (*const prepare_batch_thread_)();
   os::ThreadCache batch_threads_;
   os::ThreadCache other_threads_;

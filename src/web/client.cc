@@ -21,6 +21,11 @@ size_t keep(const char* data, size_t /*one*/, size_t size, void* into) {
   return size;
 }
 
+int ask_to_give_up(void* is_abandoned, curl_off_t /*to_get*/, curl_off_t /*got*/,
+                   curl_off_t /*to_send*/, curl_off_t /*sent*/) {
+  return (*static_cast<const std::function<bool()>*>(is_abandoned))() ? 1 : 0;
+}
+
 // A proxy would take such a host for itself.
 bool is_loopback(const std::string& host) {
   boost::system::error_code ignored;
@@ -56,6 +61,12 @@ Client::Client(const std::string& ca_file, Duration timeout)
   curl_easy_setopt(curl, CURLOPT_CAINFO, ca_file.c_str());
   curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
   curl_easy_setopt(curl, CURLOPT_CA_CACHE_TIMEOUT, 0L);
+}
+
+void Client::give_up_when(const std::function<bool()>& is_abandoned) {
+  curl_easy_setopt(curl_.get(), CURLOPT_XFERINFOFUNCTION, ask_to_give_up);
+  curl_easy_setopt(curl_.get(), CURLOPT_XFERINFODATA, &is_abandoned);
+  curl_easy_setopt(curl_.get(), CURLOPT_NOPROGRESS, 0L);
 }
 
 Answer Client::get(const std::string& url, const Headers& headers) {

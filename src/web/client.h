@@ -2,6 +2,7 @@
 
 // Requests to servers that are no nodes, such as a webhook or an identity provider.
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -31,6 +32,9 @@ class Client {
   // It trusts the authorities that `ca_file` holds at each connection, or else the system's. Throws
   // kInvalid if that holds none now. A server may be silent for `timeout`.
   Client(const std::string& ca_file, Duration timeout);
+
+  // From now on a call asks that about once a second, and fails once it says so. It is borrowed.
+  void give_up_when(const std::function<bool()>& is_abandoned);
 
   Answer get(const std::string& url, const Headers& headers = {});
   Answer post(const std::string& url, const Headers& headers, BytesView body);

@@ -1,12 +1,16 @@
 """One customer does not harm another, and gets all of its own alerts."""
 
 import random
+import re
+import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from promises.nemesis import kill, start
+from support.api import connect
 from support.customers import Customers, beacon
 from support.trial import StartCluster, tidecp
 
@@ -103,3 +107,60 @@ def test_no_control_character_of_a_customers_reaches_a_terminal(world: Customers
     for command in (["findings"], ["triage", number], ["known-good"]):
         printed = tidecp(*command, *world.secured.as_admin)
         assert ("Zo\xeb\\u0080\\u009b2J\\u009f\xa0\u011b" in printed, "\x9b" in printed) == (True, False), command
+
+
+def test_a_query_with_many_tags_holds_up_nobody(world: Customers) -> None:
+    rows = "".join(f"11.{i >> 8}.{i & 255}.1,,tag{i}\n" for i in range(20_000))
+    world.get("admin", "/v1/networks", TABLE + rows, "PUT")
+    world.send("north", beacon("10.1.0.1", "11.0.7.1"))
+    world.findings()
+    tags = [f"x{i}" for i in range(350_000)] + ["tag7"]
+    assert world.get("north", "/v1/query", {"tag": tags, "group_by": ["dst"]}, "POST")["rows"][0]["dst"] == "11.0.7.1"
+
+
+def test_one_customer_cannot_take_all_threads_of_a_kind(world: Customers, held: ExitStack) -> None:
+    """Each of north's uploads stalls with a turn. A query has 16 threads, and a customer gets four."""
+    world.send("north", beacon("10.1.0.1", SERVER))
+    world.findings()
+    context = ssl.create_default_context(cafile=world.secured.keys / "ca.pem")
+
+    def begin_query(who: str) -> ssl.SSLSocket:
+        link = held.enter_context(context.wrap_socket(connect(world.secured.cluster.urls[0]), server_hostname="127.0.0.1"))
+        head = f"Authorization: Bearer {world.tokens[who]}\r\nExpect: 100-continue\r\nContent-Length: 2"
+        link.sendall(f"POST /v1/query HTTP/1.1\r\nHost: 127.0.0.1\r\n{head}\r\n\r\n".encode())
+        return link
+
+    first = [begin_query("north") for _ in range(4)]
+    assert all(b" 100 " in it.recv(100) for it in first)
+    fifth, souths = begin_query("north"), begin_query("south")
+    assert b" 100 " in souths.recv(100)
+    fifth.settimeout(1)
+    with pytest.raises(TimeoutError):
+        fifth.recv(100)
+    first[0].sendall(b"{}")
+    fifth.settimeout(60)
+    assert b" 100 " in fifth.recv(100)
+
+
+def test_queries_by_a_large_tag_keep_to_the_memory_limit(start_cluster: StartCluster, tmp_path: Path) -> None:
+    threats = "".join(f"{11 + (i >> 15)}.{i >> 7 & 255}.{(i & 127) * 2}.7,,threat\n" for i in range(600_000))
+    world = Customers(start_cluster, tmp_path, TABLE + threats, "--memory-limit-mb", 320)
+    world.send("north", beacon("10.1.0.1", "11.0.0.7"))
+    world.findings()
+
+    def count(who: str) -> float:
+        return float(world.get(who, "/v1/query", {"tag": "threat", "group_by": []}, "POST")["rows"][0]["count"])
+
+    with ThreadPoolExecutor(16) as pool:
+        assert set(pool.map(count, ["admin", "admin", "admin", "north"] * 4)) == {72}
+    status = Path(f"/proc/{world.secured.cluster.nodes[0].pid}/status").read_text()
+    assert int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) < 320 << 10
+
+
+def test_the_audit_log_has_the_table_and_the_look_ups_of_hosts(world: Customers) -> None:
+    table = TABLE + "".join(f"11.{i >> 16}.{i >> 8 & 255}.{i & 255},,long-list\n" for i in range(250_000))
+    world.get("admin", "/v1/networks", table, "PUT")
+    world.get("north", "/v1/hosts/81.2.3.4")
+    first, second, look_up = (it for it in world.secured.audit() if "/v1/tokens" not in it["target"] and "init" not in it["target"])
+    assert (first["body"], second["body"], second["body_bytes"]) == (TABLE, table[: 16 << 10], len(table))
+    assert (look_up["who"], look_up["target"]) == ("north", "/v1/hosts/81.2.3.4")

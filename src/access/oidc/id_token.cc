@@ -66,7 +66,11 @@ json::value claims_signed_by(const std::string& token, const json::value& key) {
       owned<cjose_jwk_release>(cjose_jwk_import(key_text.data(), key_text.size(), nullptr));
   const auto jws = owned<cjose_jws_release>(cjose_jws_import(token.data(), token.size(), nullptr));
   if (!jwk || !jws) return nullptr;
-  const char* algorithm = cjose_header_get(cjose_jws_get_protected(jws.get()), "alg", nullptr);
+  cjose_header_t* const header = cjose_jws_get_protected(jws.get());
+  // It names extensions that a reader must understand (RFC 7515), and this one knows of none.
+  if (owned<free>(cjose_header_get_raw(header, "crit", nullptr)))
+    throw Error(Code::kInvalid, "the ID token's header has crit");
+  const char* algorithm = cjose_header_get(header, "alg", nullptr);
   uint8_t* claims = nullptr;
   size_t size = 0;
   if (algorithm == nullptr || std::ranges::count(kAlgorithms, algorithm) == 0 ||
@@ -109,7 +113,9 @@ json::value verified_claims(const std::string& token, const json::value& keys,
   const std::vector audience = texts(claims, "aud");
   const bool needs_party = audience.size() > 1 || field(claims, "azp") != nullptr;
   const auto now = static_cast<double>(expected.now);
-  insist(text(claims, "iss") == expected.issuer, "is of another issuer");
+  // Google may leave out the scheme of its own name.
+  const std::string issuer = text(claims, "iss");
+  insist((issuer == "accounts.google.com" ? "https://" + issuer : issuer) == expected.issuer, "is of another issuer");
   insist(std::ranges::count(audience, expected.client_id) > 0 &&
              (!needs_party || text(claims, "azp") == expected.client_id),
          "is for another client");

@@ -126,8 +126,8 @@ TEST_F(IdToken, MustBeForThisSignIn) {
 }
 
 Settings settings_with(std::string_view fields) {
-  return Settings::parse(
-      fmt::format("{{\"issuer\": \"https://i\", \"client_id\": \"c\",\n{}}}", fields));
+  const char* issuer = fields.starts_with(R"("issuer")") ? "" : R"("issuer": "https://i", )";
+  return Settings::parse(fmt::format("{{{}\"client_id\": \"c\",\n{}}}", issuer, fields));
 }
 
 TEST(Settings, GiveNoRoleAtASiteThatNoGroupGives) {
@@ -160,6 +160,8 @@ TEST(Settings, NameTheirFault) {
            {R"("groups": {"g": {"role": "read", "sites": null}})", "sites must list some"},
            {R"("groups": {"g": {"role": "admin", "sites": ["a"]}})", "cannot be bound"},
            {R"("groups": {"g": {"role": "ingest"}})", "a person's role"},
+           {R"("groups": {"g": {"role": "read", "sites": ["a"]}, "g": {"role": "read"}})",
+            "'g' is listed twice"},
            {R"("groups": {"g": {}})", "role must be a string"}}) {
     const std::string fault = fault_of([&] { settings_with(fields); });
     EXPECT_THAT(fault, HasSubstr(cause));

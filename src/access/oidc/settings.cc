@@ -3,8 +3,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include <boost/json/basic_parser_impl.hpp>
 #include <boost/json/parser.hpp>
 #include <boost/url/parse.hpp>
+#include <set>
 
 #include "access/oidc/fields.h"
 
@@ -15,8 +17,46 @@ using access::Role;
 
 constexpr double kMostSessionHours = 720;
 
+// Boost keeps the last of two fields with one name, which could give a group all sites. This is a
+// handler for its parser, which calls each of these.
+struct RepeatFinder {
+  // NOLINTBEGIN(readability-identifier-naming)
+  static constexpr size_t max_array_size = SIZE_MAX, max_object_size = SIZE_MAX;
+  static constexpr size_t max_string_size = SIZE_MAX, max_key_size = SIZE_MAX;
+  static constexpr auto pass = [](auto&&... /*arguments*/) { return true; };
+  static constexpr auto on_document_begin = pass, on_document_end = pass, on_array_begin = pass,
+                        on_array_end = pass, on_bool = pass, on_null = pass;
+  static constexpr auto on_comment = [](json::string_view /*text*/, auto&&... /*rest*/) { return true; };
+  static constexpr auto on_comment_part = on_comment, on_number_part = on_comment,
+                        on_string_part = on_comment, on_string = on_comment;
+  static constexpr auto on_int64 = [](auto /*number*/, json::string_view /*text*/, auto& /*error*/) { return true; };
+  static constexpr auto on_uint64 = on_int64, on_double = on_int64;
+  // NOLINTEND(readability-identifier-naming)
+
+  bool on_object_begin(auto& /*error*/) { return objects.emplace_back().empty(); }
+  bool on_object_end(size_t /*size*/, auto& /*error*/) {
+    objects.pop_back();
+    return true;
+  }
+  bool on_key_part(json::string_view part, size_t /*size*/, auto& /*error*/) {
+    key.append(part.data(), part.size());
+    return true;
+  }
+  bool on_key(json::string_view part, size_t /*size*/, auto& /*error*/) {
+    const auto [name, is_new] = objects.back().insert(std::exchange(key, {}).append(part.data(), part.size()));
+    if (!is_new) throw Error(Code::kInvalid, "'{:.70}' is listed twice", *name);
+    return true;
+  }
+
+  std::vector<std::set<std::string>> objects;  // The names in each that is open.
+  std::string key;
+};
+
 json::value parse_json(std::string_view text) {
-  json::parser parser({}, {.allow_comments = true, .allow_trailing_commas = true});
+  const json::parse_options options{.allow_comments = true, .allow_trailing_commas = true};
+  boost::system::error_code ignored;
+  json::basic_parser<RepeatFinder>(options).write_some(false, text.data(), text.size(), ignored);
+  json::parser parser({}, options);
   boost::system::error_code error;
   const size_t used = parser.write(text, error);
   if (!error) return parser.release();
@@ -96,7 +136,7 @@ Settings Settings::parse(std::string_view text) {
   return settings;
 }
 
-std::optional<Rights> Settings::rights_of(std::span<const std::string> member_of) const {
+std::optional<Rights> Settings::rights_of(std::span<const std::string> member_of) const try {
   static_assert(Role::kRead < Role::kAnalyst && Role::kAnalyst < Role::kAdmin);
   std::optional<Rights> best;
   for (const std::string& name : member_of) {
@@ -111,6 +151,8 @@ std::optional<Rights> Settings::rights_of(std::span<const std::string> member_of
   }
   if (best) best->sites = access::checked_sites(std::move(best->sites));
   return best;
+} catch (const Error& error) {
+  throw Error(Code::kInvalid, "this person's groups give too many sites: {}", error.what());
 }
 
 }  // namespace tidecp::oidc

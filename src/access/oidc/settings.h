@@ -29,7 +29,8 @@ struct Settings {
   static Settings parse(std::string_view text);
 
   // The highest role that any of these groups has, for the sites of those that have it. So nobody
-  // gets a role at a site that no group of theirs gives. Nothing if no group is listed.
+  // gets a role at a site that no group of theirs gives. Nothing if no group is listed. Throws
+  // kInvalid if they give more sites than a token may have.
   std::optional<Rights> rights_of(std::span<const std::string> member_of) const;
 };
 

@@ -62,10 +62,31 @@ std::string name_of(const json::value& claims) {
                                   doubts_email ? "" : text(claims, "email"), text(claims, "sub")}) {
     if (const auto fitting = access::person_named(name)) return *fitting;
   }
-  return *access::person_named(access::hash_of(text(claims, "sub")).substr(0, 32));
+  return Person{.subject = text(claims, "sub")}.name_by_subject();
+}
+
+// Zitadel gives roles as the fields of an object.
+std::vector<std::string> groups_in(const json::value& claims, std::string_view name) {
+  const json::value* given = field(claims, name);
+  if (given == nullptr || !given->is_object()) return texts(claims, name);
+  std::vector<std::string> groups;
+  for (const auto& [group, value] : given->get_object()) groups.emplace_back(group);
+  return groups;
+}
+
+// Entra ID gives a link in place of over 200 groups (OpenID Connect Core 5.6.2), or a flag.
+bool are_groups_withheld(const json::value& claims, std::string_view name) {
+  const json::value* links = field(claims, "_claim_names");
+  return field(claims, name) == nullptr &&
+         ((links != nullptr && field(*links, name) != nullptr) ||
+          (name == "groups" && field(claims, "hasgroups") != nullptr));
 }
 
 }  // namespace
+
+std::string Person::name_by_subject() const {
+  return *access::person_named(access::hash_of(subject).substr(0, 32));
+}
 
 class SignIn::Provider {
  public:
@@ -91,6 +112,7 @@ class SignIn::Provider {
       throw Error(Code::kInvalid, "this sign-in was not begun in this tab");
     const json::value known = metadata();
     web::Client web(settings_.ca_file, kTimeout);
+    web.give_up_when(given.is_abandoned);
     const json::value tokens = redeem(web, known, given);
     // Read each time, so that a new key works at once and one that was withdrawn never does.
     const json::value keys = document_in(web.get(endpoint(known, "jwks_uri")), "keys");
@@ -98,23 +120,44 @@ class SignIn::Provider {
     json::value claims = verified_claims(
         text(tokens, "id_token"), keys,
         {settings_.issuer, settings_.client_id, derived("nonce", given.attempt), now});
-    if (field(claims, settings_.groups_claim) == nullptr &&
-        field(known, "userinfo_endpoint") != nullptr)
-      add_user_info(web, known, text(tokens, "access_token"), claims);
 
-    Person person{name_of(claims), text(claims, "sub"), texts(claims, settings_.groups_claim)};
+    // The provider has vouched for someone, so from here on every outcome is theirs.
+    Person person{.subject = text(claims, "sub")};
     person.account = access::hash_of(settings_.issuer + ' ' + person.subject);
-    if (std::optional<Rights> rights = settings_.rights_of(person.groups)) {
-      person.token = {.role = rights->role,
+    try {
+      const bool asks = field(claims, settings_.groups_claim) == nullptr &&
+                        field(known, "userinfo_endpoint") != nullptr;
+      const std::string remark =
+          asks ? add_user_info(web, known, text(tokens, "access_token"), claims) : "";
+      Rights rights = rights_of(claims, remark, person);
+      person.token = {.role = rights.role,
                       .hash = person.account,
                       .created = now,
-                      .sites = std::move(rights->sites),
+                      .sites = std::move(rights.sites),
                       .until = now + settings_.session_seconds};
+    } catch (const Error& error) {
+      person.cause = error.what();
+      person.is_outage = error.code() == Code::kUnavailable;
     }
+    person.name = name_of(claims);
     return person;
   }
 
  private:
+  // Gives the person their groups. Throws kInvalid if those give no access.
+  Rights rights_of(const json::value& claims, std::string_view remark, Person& person) const {
+    if (are_groups_withheld(claims, settings_.groups_claim)) {
+      throw Error(Code::kInvalid,
+                  "the identity provider left out the groups of {}, since they are too many: have "
+                  "it send only those that are assigned to this application, or roles",
+                  name_of(claims));
+    }
+    person.groups = groups_in(claims, settings_.groups_claim);
+    if (std::optional<Rights> rights = settings_.rights_of(*person.groups)) return *rights;
+    throw Error(Code::kInvalid, "none of the {} groups of {} has access to this cluster{}",
+                person.groups->size(), name_of(claims), remark);
+  }
+
   // It is kept, since anyone may begin a sign-in.
   json::value metadata() {
     const Time now = std::chrono::steady_clock::now();
@@ -145,6 +188,7 @@ class SignIn::Provider {
       if (methods.empty() || std::ranges::count(methods, "client_secret_basic") > 0) {
         headers["Authorization"] =
             "Basic " + absl::Base64Escape(escaped(settings_.client_id) + ':' + escaped(secret));
+        form.erase("client_id");  // Okta refuses a client that is named twice.
       } else {
         form["client_secret"] = secret;
       }
@@ -153,24 +197,29 @@ class SignIn::Provider {
         web.post(endpoint(metadata, "token_endpoint"), headers, text_of(form));
     if (answer.status == 400 || answer.status == 401 || answer.status == 403) {
       throw Error(Code::kInvalid,
-                  "the identity provider refused the code, or this cluster's client_secret "
-                  "(HTTP {}: '{:.70}')",
-                  answer.status, text(parsed(answer), "error"));
+                  "the identity provider refused the code, or this cluster's client_id or "
+                  "client_secret (HTTP {}: '{:.70}', '{:.300}')",
+                  answer.status, text(parsed(answer), "error"),
+                  text(parsed(answer), "error_description"));
     }
     return document_in(answer, "tokens");
   }
 
-  // Some providers give the groups and the name only there.
-  static void add_user_info(web::Client& web, const json::value& metadata,
+  // Some providers give the groups and the name only there. AD FS refuses to answer there for
+  // an application's access token, and this then returns a remark.
+  static std::string add_user_info(web::Client& web, const json::value& metadata,
                             const std::string& access_token, json::value& claims) {
     if (std::ranges::any_of(access_token, [](unsigned char it) { return it < ' '; }))
       throw Error(Code::kUnavailable, "the identity provider's access token is malformed");
-    const json::value info = document_in(web.get(endpoint(metadata, "userinfo_endpoint"),
-                                                 {{"Authorization", "Bearer " + access_token}}),
-                                         "user info");
+    const web::Answer answer = web.get(endpoint(metadata, "userinfo_endpoint"),
+                                       {{"Authorization", "Bearer " + access_token}});
+    if (answer.status / 100 == 4 && answer.status != 408 && answer.status != 429)
+      return fmt::format(" (the ID token has none, and the user info got HTTP {})", answer.status);
+    const json::value info = document_in(answer, "user info");
     if (text(info, "sub") != text(claims, "sub"))
       throw Error(Code::kInvalid, "the identity provider's user info is of someone else");
     for (const auto& [name, value] : info.get_object()) claims.get_object().emplace(name, value);
+    return "";
   }
 
   const Settings settings_;

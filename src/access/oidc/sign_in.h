@@ -5,6 +5,7 @@
 // has begun, and any may finish it. See journal/sign-in.md.
 
 #include <filesystem>
+#include <functional>
 #include <mutex>
 
 #include "access/oidc/settings.h"
@@ -15,9 +16,13 @@ namespace tidecp::oidc {
 struct Person {
   std::string name;     // As the cluster knows them: see access::is_person().
   std::string subject;  // The provider's lasting id.
-  std::vector<std::string> groups;
+  std::optional<std::vector<std::string>> groups;  // None if the provider has not given them.
   Bytes account;                       // The hash of issuer and subject that their token holds.
-  std::optional<access::Token> token;  // With no session yet. None if no group gives access.
+  std::optional<access::Token> token;  // With no session yet. None if they get no access.
+  std::string cause;                   // Why not.
+  bool is_outage = false;              // That is no word of the provider's, and decides nothing.
+
+  std::string name_by_subject() const;  // For one that has no other, or whose name is taken.
 };
 
 // Thread-safe. Its calls wait for the provider, and throw kUnavailable if that gives no answer of
@@ -34,6 +39,7 @@ class SignIn {
     std::string redirect_uri;
     std::string state;
     std::string code;
+    std::function<bool()> is_abandoned;  // The wait for the provider then ends.
   };
 
   // Reads sign-in.json in that folder, if it is there. Throws kInvalid if it is bad.

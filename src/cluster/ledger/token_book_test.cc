@@ -38,6 +38,19 @@ TEST_F(People, KeepTheirNewestSessions) {
   EXPECT_TRUE(ann().has_expired(500));
 }
 
+TEST_F(People, LoseTheSessionThatBeganFirstAfterSessionsWereShortened) {
+  const auto begin = [&](const Bytes& session, int64_t until) {
+    apply(BeginSession{"sso:ann", {.hash = "a", .until = until}, session});
+  };
+  state_.roster.members[1].protocol = kLevel8;
+  begin("old", 1000);
+  EXPECT_THAT(ann().session_order, IsEmpty());
+  state_.roster.members[1].protocol = kLevel9;
+  for (int i = 0; i <= access::kMaxSessions; ++i) begin(std::to_string(99 - i), 99 - i);
+  EXPECT_FALSE(ann().sessions.contains("old") || ann().sessions.contains("99"));
+  EXPECT_EQ(ann().sessions.size(), access::kMaxSessions);
+}
+
 TEST_F(People, KeepTheirNameUntilItIsRevoked) {
   sign_in("sso:ann", "a", "1", 0);
   sign_in("sso:ann", "b", "2", 500);
