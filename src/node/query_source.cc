@@ -68,7 +68,8 @@ RunQueryPart::Reply QuerySource::sum(CellSource::SharePointer share, const RunQu
   const absl::Cleanup forget = [&] { running_.erase(request.id); };
   const bool is_large =
       request.query.size() > policy_.kLargeQueryRanges * policy_.kEncodedRangeBytes;
-  if (is_large && !large_query_ended_->wait_until(effort.deadline(), [&] { return !runs_large_query_; }))
+  if (is_large &&
+      !large_query_ended_->wait_until(effort.deadline(), [&] { return !runs_large_query_; }))
     throw Error(Code::kBusy, "node {} is busy with queries by large sets", site_.rpc.self());
   runs_large_query_ |= is_large;
   const absl::Cleanup let_next_run = [&] {

@@ -71,9 +71,8 @@ void post_decompose(const Services& services, Call& call) {
   const auto least = services.versions.view(call.query());
   Budget::Lease turn(services.networks.large_queries());
   filter.await_turn(turn, *least, call.caller(), services.networks);
-  const auto [view, times, model] =
-      services.queries.decompose(least, plan, request,
-                                 [&call] { return call.exchange().is_abandoned(); });
+  const auto [view, times, model] = services.queries.decompose(
+      least, plan, request, [&call] { return call.exchange().is_abandoned(); });
 
   json::object document = filter.describe(view->info().version, times, view->info().complete_from,
                                           view->notation().sites());

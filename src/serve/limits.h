@@ -63,8 +63,8 @@ struct ConnectionPolicy {
   size_t sign_ins = 16;
   size_t sign_ins_of_one_origin = 4;
 
-  size_t header_mebibytes = 32;       // Of all the headers that are half read or large.
-  size_t entry_mebibytes = 512;       // Of all batches, from their decoding to their admission.
+  size_t header_mebibytes = 32;  // Of all the headers that are half read or large.
+  size_t entry_mebibytes = 512;  // Of all batches, from their decoding to their admission.
 
   // Taking memory back from a slow client takes a second. Ordinary batches have memory of their
   // own, so that they do not wait for that when large ones stall.

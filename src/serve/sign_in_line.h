@@ -12,8 +12,8 @@ namespace tidecp::serve {
 
 // Decides which sign-ins a node works on. Anyone may begin one, and only the provider can tell a
 // made-up code from a real one, so the line goes by what each Socket::origin() has done. An origin
-// is *clean* if it has no sign-in under way, and none has failed lately. Its sign-in goes first, and
-// takes the place of one that is slow. Only the thread of the event loop may use the line.
+// is *clean* if it has no sign-in under way, and none has failed lately. Its sign-in goes first,
+// and takes the place of one that is slow. Only the thread of the event loop may use the line.
 class SignInLine {
   struct Origin {
     size_t places = 0;  // Waiting or not.
@@ -62,7 +62,8 @@ class SignInLine {
 
   const ConnectionPolicy& policy_;
   std::map<std::string, Origin> origins_;
-  std::list<Place*> waiting_;  // The newest first, since a flood's older ones would hold up the rest.
+  std::list<Place*>
+      waiting_;  // The newest first, since a flood's older ones would hold up the rest.
   std::list<Place*> running_;  // The oldest first.
 };
 

@@ -71,9 +71,9 @@ std::string audited_name(AccessService& access, const oidc::Person& person) {
 
 // The audit log gets who it was and what they were given, in place of the body's secrets.
 void finish(const Services& services, oidc::SignIn& sign_in, Call& call) {
-  const oidc::Person person = sign_in.finish(
-      {needed(call, "attempt"), redirect_uri(call), needed(call, "state"), needed(call, "code"),
-       [&call] { return call.exchange().is_abandoned(); }});
+  const oidc::Person person =
+      sign_in.finish({needed(call, "attempt"), redirect_uri(call), needed(call, "state"),
+                      needed(call, "code"), [&call] { return call.exchange().is_abandoned(); }});
   json::object facts{{"subject", person.subject}};
   if (person.token) {
     facts["role"] = access::name_of(person.token->role);

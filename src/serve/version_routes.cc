@@ -62,9 +62,10 @@ std::shared_ptr<const Covers> covers_for(const Services& services, const Call& c
   const std::optional<std::string> producer = call.text("producer");
   if (!producer && !call.caller().is_bound()) return cache.of(view);
   const OwnProducers own(services, call.caller());
-  const auto all = producer ? std::make_shared<const Covers>(
-                                  Covers().with({{*producer, view.ranges_of(*producer)}}))
-                            : cache.of(view);
+  const auto all =
+      producer
+          ? std::make_shared<const Covers>(Covers().with({{*producer, view.ranges_of(*producer)}}))
+          : cache.of(view);
   return std::make_shared<Covers>(all->only([&](std::string_view it) { return own.has(it); }));
 }
 

@@ -125,7 +125,9 @@ def test_one_customer_cannot_take_all_threads_of_a_kind(world: Customers, held: 
     context = ssl.create_default_context(cafile=world.secured.keys / "ca.pem")
 
     def begin_query(who: str) -> ssl.SSLSocket:
-        link = held.enter_context(context.wrap_socket(connect(world.secured.cluster.urls[0]), server_hostname="127.0.0.1"))
+        link = held.enter_context(
+            context.wrap_socket(connect(world.secured.cluster.urls[0]), server_hostname="127.0.0.1")
+        )
         head = f"Authorization: Bearer {world.tokens[who]}\r\nExpect: 100-continue\r\nContent-Length: 2"
         link.sendall(f"POST /v1/query HTTP/1.1\r\nHost: 127.0.0.1\r\n{head}\r\n\r\n".encode())
         return link
@@ -161,6 +163,8 @@ def test_the_audit_log_has_the_table_and_the_look_ups_of_hosts(world: Customers)
     table = TABLE + "".join(f"11.{i >> 16}.{i >> 8 & 255}.{i & 255},,long-list\n" for i in range(250_000))
     world.get("admin", "/v1/networks", table, "PUT")
     world.get("north", "/v1/hosts/81.2.3.4")
-    first, second, look_up = (it for it in world.secured.audit() if "/v1/tokens" not in it["target"] and "init" not in it["target"])
+    first, second, look_up = (
+        it for it in world.secured.audit() if "/v1/tokens" not in it["target"] and "init" not in it["target"]
+    )
     assert (first["body"], second["body"], second["body_bytes"]) == (TABLE, table[: 16 << 10], len(table))
     assert (look_up["who"], look_up["target"]) == ("north", "/v1/hosts/81.2.3.4")

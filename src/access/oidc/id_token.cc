@@ -115,7 +115,8 @@ json::value verified_claims(const std::string& token, const json::value& keys,
   const auto now = static_cast<double>(expected.now);
   // Google may leave out the scheme of its own name.
   const std::string issuer = text(claims, "iss");
-  insist((issuer == "accounts.google.com" ? "https://" + issuer : issuer) == expected.issuer, "is of another issuer");
+  insist((issuer == "accounts.google.com" ? "https://" + issuer : issuer) == expected.issuer,
+         "is of another issuer");
   insist(std::ranges::count(audience, expected.client_id) > 0 &&
              (!needs_party || text(claims, "azp") == expected.client_id),
          "is for another client");

@@ -26,10 +26,13 @@ struct RepeatFinder {
   static constexpr auto pass = [](auto&&... /*arguments*/) { return true; };
   static constexpr auto on_document_begin = pass, on_document_end = pass, on_array_begin = pass,
                         on_array_end = pass, on_bool = pass, on_null = pass;
-  static constexpr auto on_comment = [](json::string_view /*text*/, auto&&... /*rest*/) { return true; };
+  static constexpr auto on_comment = [](json::string_view /*text*/, auto&&... /*rest*/) {
+    return true;
+  };
   static constexpr auto on_comment_part = on_comment, on_number_part = on_comment,
                         on_string_part = on_comment, on_string = on_comment;
-  static constexpr auto on_int64 = [](auto /*number*/, json::string_view /*text*/, auto& /*error*/) { return true; };
+  static constexpr auto on_int64 = [](auto /*number*/, json::string_view /*text*/,
+                                      auto& /*error*/) { return true; };
   static constexpr auto on_uint64 = on_int64, on_double = on_int64;
   // NOLINTEND(readability-identifier-naming)
 
@@ -43,7 +46,8 @@ struct RepeatFinder {
     return true;
   }
   bool on_key(json::string_view part, size_t /*size*/, auto& /*error*/) {
-    const auto [name, is_new] = objects.back().insert(std::exchange(key, {}).append(part.data(), part.size()));
+    const auto [name, is_new] =
+        objects.back().insert(std::exchange(key, {}).append(part.data(), part.size()));
     if (!is_new) throw Error(Code::kInvalid, "'{:.70}' is listed twice", *name);
     return true;
   }

@@ -208,7 +208,7 @@ class SignIn::Provider {
   // Some providers give the groups and the name only there. AD FS refuses to answer there for
   // an application's access token, and this then returns a remark.
   static std::string add_user_info(web::Client& web, const json::value& metadata,
-                            const std::string& access_token, json::value& claims) {
+                                   const std::string& access_token, json::value& claims) {
     if (std::ranges::any_of(access_token, [](unsigned char it) { return it < ' '; }))
       throw Error(Code::kUnavailable, "the identity provider's access token is malformed");
     const web::Answer answer = web.get(endpoint(metadata, "userinfo_endpoint"),
