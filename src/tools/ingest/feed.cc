@@ -3,7 +3,7 @@
 #include <random>
 #include <thread>
 
-#include "tools/parsers/flow.h"
+#include "tools/ingest/series/zeek_logs.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -44,8 +44,7 @@ std::optional<Code> Feed::advance(Scanner::End end, const std::atomic<bool>& sto
         continue;
       }
       if (!has_flows) now_.tally = {};  // A file that is no log has no rows, broken or not.
-      if (!has_flows && error.code() == Code::kInvalid &&
-          parsers::is_named_as_other_zeek_log(path_)) {
+      if (!has_flows && error.code() == Code::kInvalid && is_other_zeek_log()) {
         pass_over();
       } else {
         fail(error.what());
@@ -72,8 +71,12 @@ void Feed::begin() {
                                      sent_, *this);
 }
 
+bool Feed::is_other_zeek_log() const {
+  return file_ != nullptr && ingest::is_other_zeek_log(*file_, run_.plan.options);
+}
+
 void Feed::require_a_row() try {
-  if (stream_ && !parsers::is_named_as_other_zeek_log(path_)) stream_->scanner().require_a_row();
+  if (stream_ && !is_other_zeek_log()) stream_->scanner().require_a_row();
 } catch (const Error& error) {
   fail(error.what());
 }

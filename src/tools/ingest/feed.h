@@ -45,6 +45,7 @@ class Feed final : public Log::Listener {
 
  private:
   void begin();
+  bool is_other_zeek_log() const;
   void update();
   void report() { run_.report.advance(std::exchange(reported_, now_), now_); }
 

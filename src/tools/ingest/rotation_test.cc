@@ -24,6 +24,16 @@ TEST(LogOf, KnowsTheUsualNamesOfRotatedFiles) {
   }
 }
 
+TEST(LogOf, TakesNoPartOfAnAddressForADateOrANumber) {
+  for (const std::string log :
+       {"10.0.0.1", "192.168.10.1.log", "fw-172.16.0.254.log", "fw.10.1.1.1"}) {
+    for (const char* rotation : {"", ".1", ".2.gz", "-20260101"})
+      EXPECT_EQ(log_of(log + rotation), log);
+  }
+  EXPECT_EQ(log_of("10.0.0.1-2026-01-01.log"), "10.0.0.1.log");
+  EXPECT_EQ(log_of("fw.2026.10.11.12.30.log"), "fw.log");
+}
+
 // A cluster that can be away, so that calls wait.
 class Gate final : public Destination {
  public:

@@ -1,5 +1,7 @@
 #include "tools/ingest/source.h"
 
+#include "tools/ingest/series/zeek_logs.h"
+
 namespace tidecp::ingest {
 
 // How a file begins is decided once, since the files before it may be deleted.
@@ -121,7 +123,7 @@ bool Source::visit(bool is_last, const std::atomic<bool>& stop) {
 // Returns whether the file is not to be read.
 bool Source::skip() {
   const parsers::Options& options = run_.plan.options;
-  if (is_long_connections(file().path) && !options.all_records) {
+  if (!options.all_records && is_long_connections(log_file_, options)) {
     feed_->pass_over();
   } else if (log_file_.edges.is_replaced) {
     feed_->hand_over();

@@ -2,12 +2,27 @@
 
 #include <algorithm>
 #include <cstring>
+#include <filesystem>
 
 #include "flows/csv.h"
+#include "tools/parsers/flow.h"
+#include "tools/parsers/syslog.h"
 #include "tools/parsers/text.h"
 #include "tools/parsers/values.h"
 
 namespace tidecp::parsers {
+namespace {
+
+std::string_view first_line(std::string_view text) {
+  text = trimmed(without_mark(text));
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
+bool is_others_header(std::string_view line, const Options& options) {
+  return !line.starts_with('#') && !contains(line, "orig_h") && is_header(line, options);
+}
+
+}  // namespace
 
 std::string_view without_mark(std::string_view line) {
   consume(line, "\xef\xbb\xbf");
@@ -36,6 +51,23 @@ bool is_message(std::string_view line, const Options& options) {
   if (!options.schema.is_flows() || !options.fields.empty()) return false;
   const Row row = make_message_format(options)->parse(line);
   return row.kind != Row::Kind::kNothing && row.kind != Row::Kind::kOther && !row.is_torn;
+}
+
+bool is_other_zeek_log(std::string_view path, std::string_view text, const Options& options) try {
+  if (!is_named_as_other_zeek_log(path)) return false;
+  const std::string_view line = first_line(text);
+  if (is_others_header(line, options) || is_message(line, options)) return false;
+  if (!starts_json(line) && !SyslogLine::split(line).time.empty()) return false;
+  const Row row = format_for(line, {}, options)->parse(line);
+  return row.zeek != Row::Zeek::kNeither ||
+         (row.kind != Row::Kind::kEntry && row.kind != Row::Kind::kUnmapped);
+} catch (const Error&) {
+  return false;  // The flags are at fault, as the file's reader reports.
+}
+
+bool is_long_connections(std::string_view path, std::string_view text, const Options& options) {
+  return repeats_connections(std::filesystem::path(path).filename().native()) &&
+         !is_others_header(first_line(text), options);
 }
 
 bool is_row_under(std::string_view header, std::string_view line) {

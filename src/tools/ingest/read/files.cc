@@ -1,14 +1,13 @@
 #include "tools/ingest/read/files.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <regex>
 #include <set>
-
-#include "tools/parsers/flow.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -70,9 +69,21 @@ class Finder {
   std::set<FileId> seen_;
 };
 
+// The length of the name up to the end of an IPv4 address in it, or 0. That names a device.
+size_t through_address(std::string_view name) {
+  static const std::regex kAddress(fmt::format(R"((^|[^0-9.]|[^0-9]\.){0}(\.{0}){{3}}(?![0-9]))",
+                                               "(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])"));
+  std::cmatch found;
+  if (std::ranges::count(name, '.') < 3 ||
+      !std::regex_search(name.data(), name.data() + name.size(), found, kAddress))
+    return 0;
+  return found.position() + found.length();
+}
+
 // The name without a last part that is a date, or a number after a dot.
 std::string_view without_number(std::string_view name) {
-  const size_t start = name.find_first_of(".-_", name.find_last_not_of("0123456789.-_:T") + 1);
+  const size_t word = std::max(name.find_last_not_of("0123456789.-_:T") + 1, through_address(name));
+  const size_t start = name.find_first_of(".-_", word);
   if (start == 0 || start == name.npos) return name;
   const auto digits = std::ranges::count_if(name.substr(start), absl::ascii_isdigit);
   if (digits >= kDateDigits) return name.substr(0, start);
@@ -126,7 +137,7 @@ std::string log_of(const std::string& path) {
   const fs::path name = fs::path(unpacked(path)).filename();
   std::string log(name.extension() == ".old" ? name.stem().native()
                                              : without_number(name.native()));
-  if (log == name.native()) {
+  if (log == name.native() && through_address(log) < log.size()) {
     log = fmt::format("{}{}", without_number(name.stem().native()), name.extension().native());
   }
   return fs::path(path).parent_path() / log;
@@ -139,10 +150,6 @@ bool is_dated(const std::string& path) {
 bool has_calendar_date(const std::string& path) {
   static const std::regex kDate("20[0-9]{2}[-_]?[01][0-9][-_]?[0-3][0-9]");
   return !path.empty() && std::regex_search(fs::path(path).filename().native(), kDate);
-}
-
-bool is_long_connections(std::string_view path) {
-  return parsers::repeats_connections(fs::path(path).filename().string());
 }
 
 }  // namespace tidecp::ingest

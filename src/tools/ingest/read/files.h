@@ -65,8 +65,4 @@ bool is_dated(const std::string& path);
 // Whether the file's name has a date such as 20260101 or 2026-01-01, which no address is.
 bool has_calendar_date(const std::string& path);
 
-// Whether a file is named as Zeek's log of long connections. That repeats the rows of conn, and as
-// JSON it differs from conn in nothing but its name.
-bool is_long_connections(std::string_view path);
-
 }  // namespace tidecp::ingest

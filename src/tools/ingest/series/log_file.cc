@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "base/bytes.h"
-#include "tools/parsers/flow.h"
+#include "tools/ingest/series/zeek_logs.h"
 
 namespace tidecp::ingest {
 namespace {
@@ -53,7 +53,7 @@ void LogFile::glance(const parsers::Options& options) {
   has_past = (scan(options, false, add) != nullptr ||
               std::ranges::none_of(first_records, &Record::seconds)) &&
              !first_records.empty() && options.schema.is_flows() &&
-             !parsers::is_named_as_other_zeek_log(file.path);
+             !is_other_zeek_log(*this, options);
   opening = std::move(cursor.opening);
 }
 

@@ -5,6 +5,7 @@
 
 #include "tools/ingest/read/lines.h"
 #include "tools/parsers/detect.h"
+#include "tools/parsers/syslog.h"
 #include "tools/parsers/text.h"
 
 namespace tidecp::ingest {
@@ -50,6 +51,20 @@ bool lengthens_time(std::string_view joined, std::string_view first, std::string
   return digits(above) >= kEpochDigits && digits(first) == digits(above) &&
          (digits(joined) > digits(above) ||
           (has_long_fraction(joined) && !has_long_fraction(above) && !has_long_fraction(first)));
+}
+
+// A message's parser ignores what follows its fields, so two that are joined pass for the first.
+// A line that was split has a time in only one of its halves, or is split within its headers.
+bool are_two_messages(std::string_view rest, std::string_view first, const Options& options) try {
+  if (!options.schema.is_flows() || !options.fields.empty()) return false;
+  const auto is_whole = [&](std::string_view line) {
+    const SyslogLine syslog = SyslogLine::split(trimmed(line));
+    if (!syslog.time.empty()) return std::ranges::count(trimmed(syslog.rest), ' ') > 1;
+    return make_message_format(options)->parse(line).kind == Row::Kind::kEntry;
+  };
+  return is_whole(rest) && is_whole(first);
+} catch (const Error&) {
+  return false;
 }
 
 // The number of modes on a line of its own also reads as the last digit of a value. The sizes that
@@ -180,8 +195,7 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
     if (i > 0 && !stands_alone(part) && !needs_no_header(first, before)) {
       const std::string line(first_line(fmt::format("{}{}{}", before.rest, between, first)));
       const bool is_split = !before.rest.empty();
-      const bool joins = is_split && before.is_sure && is_sound(line, before) &&
-                         !lengthens_time(line, first, before.last_line);
+      const bool joins = is_split && goes_on(before, first, line);
       const bool is_row = is_sound(first, before) && (before.is_sure || !is_split) && !head.empty();
       const bool has_live = lives.back().back()->file.is_live;
       const bool is_banner = first == first_line(longest(lives[i - 1]).file.head);
@@ -223,6 +237,13 @@ void Seams::join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edge
     before = end_of(lives[i], own.lead.header);
     owners = before.rest.empty() ? Copies() : lives[i];
   }
+}
+
+// Whether the next file's `first` line is the rest of the one that is unfinished. `line` has both.
+bool Seams::goes_on(const End& before, std::string_view first, std::string_view line) const {
+  return before.is_sure && is_sound(line, before) &&
+         !lengthens_time(line, first, before.last_line) &&
+         !(before.header.empty() && are_two_messages(before.rest, first, options_));
 }
 
 // Whether it begins as a log does, so that what came before does not matter.

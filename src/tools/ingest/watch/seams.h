@@ -65,6 +65,7 @@ class Seams {
   static Part& longest(const Copies& copies);
   static std::vector<Copies> in_order(Parts& parts);
   void join(const std::vector<Copies>& lives, std::map<FileId, Edges>& edges) const;
+  bool goes_on(const End& before, std::string_view first, std::string_view line) const;
   bool stands_alone(Part& part) const;
   bool needs_no_header(std::string_view line, const End& before) const;
   End end_of(const Copies& copies, const std::string& header) const;

@@ -7,7 +7,6 @@
 #include <filesystem>
 
 #include "tools/parsers/detect.h"
-#include "tools/parsers/flow.h"
 #include "tools/parsers/text.h"
 
 namespace tidecp::ingest {
@@ -360,7 +359,7 @@ bool Watcher::refresh(Item& item) try {
     const bool may_have_had_more =
         !is_other_file && (item.is_live || item.caught_up_at != item.stamp);
     if (item.is_wanted && may_have_had_more && !item.head.empty() &&
-        !parsers::is_named_as_other_zeek_log(item.path)) {
+        !parsers::is_other_zeek_log(item.path, item.head, plan_.options)) {
       truncated_.push_back({static_cast<const Watched&>(item), now(), last.has_unseen_write});
     }
     ++next.life;
