@@ -5,6 +5,7 @@
 #include "backup/source.h"
 #include "cluster/ledger/formats/formats.h"
 #include "cluster/ledger/restoration.h"
+#include "cluster/ledger/sensor_stamps.h"
 #include "engine/attempt/tasks.h"
 
 FILE_RUNS_LOCKED
@@ -157,6 +158,9 @@ void Restorer::apply(const Apply& request) {
   const Receipts stored = store_log(*open({request.backup}), log_to_back_up(backup));
   adapt(backup, settings, *state_.work.heirs(), site_.options.first_tiles_per_node,
         [&](ObjectId former) { return stored.at(former); });
+  const int64_t now = wall_seconds();
+  backup.arrivals.note_restore(now, backup.seconds_in(backup.retention.stored_bins()));
+  backup.sensors.apply({backup}, ledger::stamp_of_left_over(backup.sensors, now));
   const Bytes snapshot = unlocked(env_, [&] {
     Bytes bytes = encode_snapshot(backup);
     ledger::decode_snapshot(bytes);  // Applying the record must not throw.
@@ -206,11 +210,14 @@ Restorer::Receipts Restorer::store_log(File& uploaded, std::span<const fragments
   return stored;
 }
 
+int64_t Restorer::wall_seconds() const {
+  return site_.ledger.consensus().middle_wall_seconds().value_or(env_.wall_seconds());
+}
+
 ledger::Renumber Restorer::await_numbers(const ledger::State& backup) {
   const int64_t born = backup.founding.born;
   for (;; env_.sleep(1s)) {
-    const int64_t now =
-        site_.ledger.consensus().middle_wall_seconds().value_or(env_.wall_seconds());
+    const int64_t now = wall_seconds();
     if (ledger::seconds_too_early(now, born, backup.next_version()) > 0) continue;
     env_.sleep(1s);  // The next restore or resume must read a later time, however soon it comes.
     return ledger::renumber_at(now, born, backup.next_version(), env_.random());

@@ -29,6 +29,7 @@ class Restorer {
   void insist_on_fit(const ledger::State& backup) const;
   void apply(const Apply& request);
   Receipts store_log(File& uploaded, std::span<const fragments::Receipt> former);
+  int64_t wall_seconds() const LOCKED;
   ledger::Renumber await_numbers(const ledger::State& backup);
 
   const engine::Site& site_;

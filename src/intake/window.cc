@@ -75,6 +75,13 @@ Window::Late Window::count_late(const TimeCounts& times, Version version) {
   await_change([&] {
     return !is_about_to_store_more() || version <= state_.latest_version() || !would_drop(times);
   });
+  const auto is_in_doubt = [&](const auto& bin) {
+    return state_.expiry.is_in_doubt(state_, bin.first);
+  };
+  if (!ledger_.wait_until(rpc_.env().now() + kChangePatience,
+                          [&] { return std::ranges::none_of(times, is_in_doubt); })) {
+    throw Error(Code::kUnavailable, "the batch has rows of hours that are just expiring");
+  }
   return {entries_before(times, state_.unmodelled_before(version)),
           entries_before(times, state_.dropped_before(version))};
 }

@@ -28,7 +28,8 @@ class Window {
   std::optional<uint64_t> horizon(const TimeCounts& times);
 
   // Counts the rows that are too old, in a batch that was given to `version`. While the
-  // window is about to open, only that version tells, so this waits for it. Throws as horizon().
+  // window is about to open, only that version tells, so this waits for it. It also waits for an
+  // expiry that was decided without some of these bins. Throws as horizon().
   Late count_late(const TimeCounts& times, Version version);
 
  private:

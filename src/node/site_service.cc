@@ -2,10 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/ledger/sensor_stamps.h"
+
 namespace tidecp::node {
 namespace {
 
-constexpr Duration kStampInterval = 5s;
+// Whether the newest batch was written while that node has been running.
+bool has_seen_a_batch(const ledger::State& state, NodeId node) {
+  const auto& stripes = state.catalog.stripes;
+  return !stripes.empty() && stripes.back().receipt.era >= state.roster.members.at(node).booted_at;
+}
 
 }  // namespace
 
@@ -15,12 +21,18 @@ void SiteService::start() {
 
 // Records read no clock, so the leader dates the sensors' batches with one of its own.
 void SiteService::stamp_forever() {
-  for (;; env_.sleep(kStampInterval)) {
+  for (;; env_.sleep(ledger::kStampInterval)) {
     ledger_.wait_until(kNever, [&]() LOCKED {
       return !ledger_.state().sensors.unstamped.empty() && ledger_.consensus().is_leader();
     });
     try {
-      ledger_.propose(ledger::StampSensors{env_.wall_seconds()});
+      readiness_.await_arrival();
+      const ledger::State& state = ledger_.state();
+      const int64_t now = env_.wall_seconds();
+      const std::optional<NodeId> leader = ledger_.consensus().leader();
+      ledger_.propose(leader && has_seen_a_batch(state, *leader)
+                          ? ledger::StampSensors{now}
+                          : ledger::stamp_of_left_over(state.sensors, now));
     } catch (const Error& error) {
       spdlog::debug("could not date the sensors' batches: {}", error.what());
     }

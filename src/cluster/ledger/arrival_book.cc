@@ -5,8 +5,15 @@
 namespace tidecp::ledger {
 
 void ArrivalBook::apply(const Entry& entry, const NoteBins& note) {
-  add(note);
-  if (const Published* latest = entry.state.latest()) {
+  const State& state = entry.state;
+  NoteBins kept = note;
+  if (state.roster.protocol() >= kLevel9) {
+    // A bin that came after the decision stays new, by which its batch is told that it is too late.
+    const uint64_t decided = state.expiry.decided_start(state);
+    std::erase_if(kept.has_traffic, [&](const auto& bin) { return bin.first < decided; });
+  }
+  add(kept);
+  if (const Published* latest = state.latest()) {
     bins.erase(bins.begin(), bins.lower_bound(latest->stored_start().value_or(Key()).low));
   }
 }
@@ -14,6 +21,25 @@ void ArrivalBook::apply(const Entry& entry, const NoteBins& note) {
 bool ArrivalBook::knows(uint64_t time, bool has_traffic) const {
   const auto bin = bins.find(time);
   return bin != bins.end() && (bin->second.has_traffic || !has_traffic);
+}
+
+std::optional<uint64_t> ArrivalBook::first_new_bin(tensor::Times times, uint64_t start,
+                                                   uint64_t width) const {
+  const uint64_t first = std::max({times.first.low, start, released_before});
+  if (Key{0, first} > times.last) return std::nullopt;
+  uint64_t time = (first + width - 1) / width * width;
+  while (bins.contains(time)) time += width;
+  return Key{0, time} <= times.last ? std::optional(time) : std::nullopt;
+}
+
+void ArrivalBook::forget_traffic() {
+  for (Bin& bin : std::views::values(bins)) bin.has_traffic = false;
+}
+
+void ArrivalBook::note_restore(int64_t clock, uint64_t stored_seconds) {
+  for (auto& [time, bin] : bins) {
+    if (!bin.came_within(time, stored_seconds)) bin.arrived_at = std::max(bin.arrived_at, clock);
+  }
 }
 
 void ArrivalBook::add(const NoteBins& note) {

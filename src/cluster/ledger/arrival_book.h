@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "cluster/ledger/book.h"
+#include "tensor/columns/times.h"
 
 namespace tidecp::ledger {
 
@@ -25,6 +27,11 @@ struct ArrivalBook {
   struct Bin {
     int64_t arrived_at = 0;
     bool has_traffic = false;
+
+    // Whether it came while the clocks had its time within a span of that length.
+    bool came_within(uint64_t time, uint64_t seconds) const {
+      return std::cmp_less(arrived_at, time + seconds);
+    }
   };
 
   std::map<uint64_t, Bin> bins;
@@ -36,7 +43,17 @@ struct ArrivalBook {
   // Whether the book already says as much of that bin.
   bool knows(uint64_t time, bool has_traffic) const;
 
+  // The first bin of those times that the book lacks, and that is neither before `start` nor
+  // released.
+  std::optional<uint64_t> first_new_bin(tensor::Times times, uint64_t start, uint64_t width) const;
+
   void add(const NoteBins& note);
+
+  // Release 0.8.0 took some bins of a few cells for traffic, so the root counts them all again.
+  void forget_traffic();
+
+  // A backup's bins come to the new cluster now, unless they were of a feed that is dated now.
+  void note_restore(int64_t clock, uint64_t stored_seconds);
 
   Flaw flaw(const State& /*state*/) const { return {}; }
 };

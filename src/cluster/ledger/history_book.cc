@@ -63,9 +63,7 @@ void HistoryBook::apply(const Entry& entry, const BeginFiling& begin) {
     if (is_early && window != 0) span->traffic_end = window + state.window_seconds();
   }
   span->end = std::max(span->end, window);
-  if (begin.by_traffic) {
-    span->traffic_end = std::max(span->traffic_end, begin.end + state.window_seconds());
-  }
+  if (begin.by_traffic) apply(entry, EndHistory{begin.end + state.window_seconds()});
   filing = {begin};
   for (StripeNumber number = begin.through + 1; number <= catalog.last(); ++number) {
     const Stripe& stripe = catalog.stripe(number);
@@ -119,8 +117,11 @@ void HistoryBook::apply(const Entry& /*entry*/, const StopWidening& stop) {
   if (widened_start == stop.start) widened_start.reset();
 }
 
-void HistoryBook::apply(const Entry& /*entry*/, const EndHistory& end) {
-  if (span) span->traffic_end = std::max(span->traffic_end, end.traffic_end);
+void HistoryBook::apply(const Entry& entry, const EndHistory& end) {
+  if (!span) return;
+  const State& state = entry.state;
+  span->traffic_end =
+      std::max(span->traffic_end, state.expiry.approved_end(state, end.traffic_end));
 }
 
 void HistoryBook::apply(const Entry& entry, const ModelAll& /*all*/) {

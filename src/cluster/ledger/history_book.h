@@ -47,7 +47,8 @@ struct StopWidening {
   uint64_t start = 0;
 };
 
-// The history's length counts back from there, if that is later than before.
+// The history's length counts back from there, as far as that is approved and later than
+// before.
 struct EndHistory {
   uint64_t traffic_end = 0;
 };

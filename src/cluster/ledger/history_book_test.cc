@@ -23,6 +23,10 @@ class HistoryBookTest : public testing::Test, public LoneLedger {
     apply(begin);
     return begin;
   }
+  void plan_expiry(uint64_t hour) {
+    apply(PlanExpiry{state.work.attempt, state.retention.setting(), state.published_through(),
+                     hour * kHour});
+  }
   uint64_t first_stored() const { return state.latest()->stored_start()->low / kHour; }
 
   const HistoryBook& book_ = state.history;
@@ -55,9 +59,49 @@ TEST_F(HistoryBookTest, OnlyTrafficMovesItsStart) {
   apply(EndFiling{begin_filing(101, /*by_traffic=*/false)});
   publish(101 * kHour);
   EXPECT_EQ(first_stored(), 92);
+  plan_expiry(94);
   apply(EndFiling{begin_filing(102)});
   publish(102 * kHour);
   EXPECT_EQ(first_stored(), 94);
+}
+
+TEST_F(HistoryBookTest, AnExpiryWaitsForAStripeThatMayHaveANewBin) {
+  const auto start_after_plan = [&] {
+    plan_expiry(95);
+    apply(EndHistory{105 * kHour});
+    return book_.wanted_start(state) / kHour;
+  };
+  apply(NoteBins{0, {{92 * kHour, true}, {94 * kHour, true}}});
+  send();
+  EXPECT_EQ(start_after_plan(), 92);
+  publish(100 * kHour);
+  send();  // Its acknowledgement waits instead, so no stream of such stripes holds expiry up.
+  EXPECT_EQ(start_after_plan(), 95);
+  apply(NoteBins{0, {{93 * kHour, true}}});
+  EXPECT_TRUE(state.expiry.is_in_doubt(state, 93 * kHour));
+  EXPECT_FALSE(state.expiry.is_in_doubt(state, 94 * kHour));
+  publish(100 * kHour);
+  EXPECT_FALSE(state.expiry.is_in_doubt(state, 93 * kHour));
+}
+
+TEST_F(HistoryBookTest, AChangeOfRetentionVoidsWhatWasDecidedBefore) {
+  const PlanExpiry plan{state.work.attempt, {2, 10}, state.published_through(), 93 * kHour};
+  apply(plan);
+  apply(Retain{2, 3});
+  apply(plan);
+  apply(EndHistory{103 * kHour});
+  EXPECT_EQ(book_.wanted_start(state), 92 * kHour);
+}
+
+TEST(ArrivalBook, TheUpgradeHasAllBinsCountedAgain) {
+  State state;
+  state.set_members({{0, "a"}});
+  state.roster.members.at(0).protocol = kLevel8;
+  state.apply(1, NoteBins{7, {{kHour, true}}});
+  state.apply(2, Boot{0, 1});
+  ASSERT_EQ(state.roster.protocol(), kLevel9);
+  EXPECT_FALSE(state.arrivals.knows(kHour, /*has_traffic=*/true));
+  EXPECT_EQ(state.arrivals.bins.at(kHour).arrived_at, 7);
 }
 
 TEST_F(HistoryBookTest, ABatchGoesByTheStartThatItWasAdmittedUnder) {

@@ -11,6 +11,7 @@
 #include "cluster/ledger/batch_book.h"
 #include "cluster/ledger/catalog.h"
 #include "cluster/ledger/cursor_book.h"
+#include "cluster/ledger/expiry_book.h"
 #include "cluster/ledger/finding_book.h"
 #include "cluster/ledger/founding.h"
 #include "cluster/ledger/history_book.h"
@@ -74,6 +75,6 @@ using Record =
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
                  Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
                  RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks, ClaimSensor, StampSensors,
-                 Convert, RevisePatterns, BeginSession, EndSession, ConvertTo>;
+                 Convert, RevisePatterns, BeginSession, EndSession, ConvertTo, PlanExpiry>;
 
 }  // namespace tidecp::ledger

@@ -52,6 +52,10 @@ void adapt_history(HistoryBook& history) {
 // These books describe the machines, and what is on their disks.
 void keep_own_books(const State& own, State& next) {
   next.founding.settings = own.founding.settings;
+  if (next.roster.protocol() < kLevel9 && own.roster.protocol() >= kLevel9) {
+    next.arrivals.forget_traffic();
+  }
+  next.expiry = {};
   next.lineage.note_restore(next.roster, own.roster);
   next.roster = own.roster;
   next.lone = own.lone;
@@ -163,8 +167,13 @@ void State::on(const Entry& entry, const Restore& restore) {
   std::optional<State> next = restored(*this, restore);
   if (!next) return;
   access::Tokens all_tokens = *tokens.named;
+  const Retain own_retention = retention.setting();
   *this = *std::move(next);
   on(entry, restore.renumber);
+  // The workers start at once, and must not expire anything by the backup's retention.
+  if (roster.protocol() >= kLevel9 && retention.setting() != own_retention) {
+    on(entry, own_retention);
+  }
   for (const auto& token : *tokens.named) {
     if (all_tokens.size() < access::kMaxTokens) all_tokens.insert(token);
   }

@@ -35,6 +35,8 @@ struct Retention {
 
   uint64_t history_bins = 0;
 
+  Retain setting() const { return {bins, history_bins}; }
+
   // It is 0 for all.
   uint64_t stored_bins() const { return bins == 0 ? 0 : std::max(bins, history_bins); }
 

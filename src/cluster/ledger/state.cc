@@ -64,6 +64,7 @@ void State::set_members(const std::vector<consensus::Member>& members) {
 }
 
 void State::note_level(uint32_t before) {
+  if (before < kLevel9 && roster.protocol() >= kLevel9) arrivals.forget_traffic();
   if (before >= kLevel6 || roster.protocol() < kLevel6) return;
   boost::pfr::for_each_field(*this, [this](auto& book) {
     if constexpr (requires { book.reach_level6(*this); }) book.reach_level6(*this);
@@ -161,6 +162,7 @@ void State::on(const Entry& /*entry*/, const Unpin& unpin) { release(versions.un
 
 void State::on(const Entry& entry, const Retain& retain) {
   const uint64_t start = history.wanted_start(*this);
+  expiry = {};
   const bool keeps_what_may_drop = retention.change(*this, retain);
   if (keeps_what_may_drop) history.note_longer_retention(entry);
   if (roster.protocol() >= kLevel8) history.keep_start(*this, start);

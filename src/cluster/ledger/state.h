@@ -35,6 +35,7 @@ struct State {
   NetworkBook networks;
   SensorBook sensors;
   PatternBook patterns;
+  ExpiryBook expiry;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

@@ -41,7 +41,7 @@ void WindowMoves::plan(Plan& plan) {
   if (rules.may_check_window(plan.refresh_is_due) ||
       (plan.refresh_is_due && !cp::is_inherited(plan.share.model.summary) &&
        rules.may_expire_in_full_refresh(plan.lacks_stripes()))) {
-    command_.check = schedule_.take_check(plan.jobs.awaits_refresh);
+    command_.check = schedule_.take_check(plan.jobs.awaits_refresh, plan.share.through);
   }
   if (command_.check) rules.start_refresh();  // The check may start one.
 }

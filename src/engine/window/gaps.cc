@@ -2,24 +2,12 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace tidecp::engine {
 namespace {
 
 constexpr uint64_t kMostIdleBins = 1;  // More are a gap.
-
-// A bin has traffic with kLeastCells, or in a trickle with as many cells as any bin before it.
-std::map<uint64_t, bool> find_traffic(const history::CellsByTime& cells) {
-  std::map<uint64_t, bool> has_traffic;
-  int64_t most = 0;
-  int64_t total = 0;
-  for (const auto& [time, count] : cells) {
-    most = std::max(most, count);
-    total += count;
-    has_traffic[time.low] = count >= std::min(most, kLeastCells) && total >= kLeastCells;
-  }
-  return has_traffic;
-}
 
 // The times of some traffic with no gap.
 struct Run {
@@ -27,63 +15,92 @@ struct Run {
   uint64_t end = 0;
 };
 
-std::optional<uint64_t> first_bin_without_traffic(const Traffic& traffic, tensor::Times times,
-                                                  const ledger::ArrivalBook& arrivals) {
+bool has_only_traffic(const Traffic& traffic, tensor::Times times,
+                      const ledger::ArrivalBook& arrivals) {
   const uint64_t width = traffic.bin_seconds;
   for (uint64_t time = times.first.low / width * width; time <= times.last.low; time += width) {
-    if (!arrivals.knows(time, /*has_traffic=*/true)) return time;
+    if (!arrivals.knows(time, /*has_traffic=*/true)) return false;
   }
-  return std::nullopt;
+  return true;
 }
 
 bool is_of_one_bin(const Traffic& traffic, const ledger::Pack& pack) {
   return pack.times.first.low / traffic.bin_seconds == pack.times.last.low / traffic.bin_seconds;
 }
 
-history::CellsByTime packed_cells(const Traffic& traffic) {
+// All that is stored, in the window, in packs or in late stripes.
+struct Account {
+  // A bin has at least so many cells. Two packs may have the same ones, so they do not add up.
+  // Packs whose bins all have traffic in the book are left out.
   history::CellsByTime cells;
+
+  // Of late stripes and of packs that could not be read, only the bounds are known.
+  std::vector<std::pair<tensor::Times, int64_t>> uncounted;
+};
+
+Account take_account(const Traffic& traffic, const ledger::ArrivalBook& arrivals, int64_t clock) {
+  Account account{traffic.modelled};
+  const auto count = [&](Key time, int64_t cells) {
+    account.cells[time] = std::max(account.cells[time], cells);
+  };
   for (const ledger::Pack& pack : traffic.filed.packs) {
+    const auto read = traffic.contents.find(pack.serial);
     if (is_of_one_bin(traffic, pack)) {
-      cells[{0, pack.times.first.low / traffic.bin_seconds * traffic.bin_seconds}] += pack.cells;
-    } else if (const auto read = traffic.contents.find(pack.serial);
-               read != traffic.contents.end()) {
-      for (const auto& [time, count] : read->second) {
-        if (count > 0 && pack.times.contains(time)) cells[time] += count;
+      count({0, pack.times.first.low / traffic.bin_seconds * traffic.bin_seconds}, pack.cells);
+    } else if (read != traffic.contents.end()) {
+      for (const auto& [time, cells] : read->second) {
+        if (cells > 0 && pack.times.contains(time)) count(time, cells);
       }
+    } else if (!has_only_traffic(traffic, pack.times, arrivals)) {
+      account.uncounted.emplace_back(pack.times, pack.cells);
     }
   }
-  return cells;
-}
-
-// The first bin that may have new traffic in a late stripe, or in a pack that could not be read.
-std::optional<uint64_t> first_uncounted_bin(const Traffic& traffic,
-                                            const ledger::ArrivalBook& arrivals) {
-  std::optional<uint64_t> first;
-  const auto take = [&](tensor::Times times, int64_t cells) {
-    const auto bin = first_bin_without_traffic(traffic, times, arrivals);
-    if (bin && cells >= kLeastCells) first = std::min(*bin, first.value_or(*bin));
-  };
-  for (const ledger::LateStripe& late : traffic.filed.late) take(late.times, late.stripe.entries);
-  for (const ledger::Pack& pack : packs_to_read(traffic, arrivals)) {
-    if (!traffic.contents.contains(pack.serial)) take(pack.times, pack.cells);
+  for (const ledger::LateStripe& late : traffic.filed.late) {
+    account.uncounted.emplace_back(late.times, late.stripe.entries);
   }
-  return first;
+  account.cells = begun_cells(traffic, std::move(account.cells), clock);
+  return account;
 }
 
-// Refused cells count too, since a full cluster is shown no other traffic.
-std::vector<Run> find_runs(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
-                           int64_t clock) {
-  std::map<uint64_t, bool> bins = find_traffic(seen_cells(traffic, clock));
-  for (const auto& [time, bin] : arrivals.bins) bins[time] |= bin.has_traffic;
-  std::vector<Run> runs;
-  for (const auto& [time, has_traffic] : bins) {
-    if (!has_traffic) continue;
+// Refused cells count too, since a full cluster is shown no other traffic. What is stored before
+// all traffic waits like any other bin, for which the first run is an empty one. But a few stray
+// cells at the top of a log hold nothing up.
+std::vector<Run> find_runs(const Traffic& traffic, const Account& account,
+                           const ledger::ArrivalBook& arrivals, int64_t clock) {
+  std::set<uint64_t> busy;
+  for (const auto& [time, cells] : seen_cells(traffic, clock)) {
+    if (cells >= kLeastCells) busy.insert(time.low);
+  }
+  for (const auto& [time, bin] : arrivals.bins) {
+    if (bin.has_traffic) busy.insert(time);
+  }
+  const Key first_busy{0, busy.empty() ? UINT64_MAX : *busy.begin()};
+  int64_t earlier = 0;
+  for (const auto& [time, cells] : account.cells) earlier += time < first_busy ? cells : 0;
+  for (const auto& [times, most] : account.uncounted) earlier += times.first < first_busy ? most : 0;
+
+  std::vector<Run> runs(earlier >= kLeastCells ? 1 : 0);
+  for (const uint64_t time : busy) {
     if (runs.empty() || time > runs.back().end + kMostIdleBins * traffic.bin_seconds) {
       runs.push_back({time});
     }
     runs.back().end = time + traffic.bin_seconds;
   }
   return runs;
+}
+
+// Whether the bins that an earlier release stored came from a feed that is dated now. Either such
+// rows would still continue their traffic, or the cluster is as old as that traffic's end, which
+// the clocks have within the history.
+bool was_live(const Traffic& traffic, const std::map<uint64_t, bool>& has_traffic, int64_t clock) {
+  const uint64_t idle = kMostIdleBins * traffic.bin_seconds;
+  uint64_t end = traffic.stored_end;  // A shorter retention puts it before the traffic's end.
+  for (const auto& [time, is_busy] : has_traffic) {
+    if (is_busy && time >= end && time <= end + idle) end = time + traffic.bin_seconds;
+  }
+  return std::cmp_less(clock, end + idle + traffic.bin_seconds) ||
+         (std::cmp_less(traffic.founded_at, end) &&
+          std::cmp_less(clock, end + traffic.stored_bins * traffic.bin_seconds));
 }
 
 // The stored bins, as they stand to a span of that many seconds.
@@ -108,7 +125,7 @@ class Ages {
   // The last that came while the clocks had it within the span, and has been stored for as long.
   std::optional<uint64_t> last_of_live_feed(uint64_t first, uint64_t end) const {
     for (const auto& [time, bin] : std::views::reverse(between(first, end))) {
-      if (!is_young(bin) && std::cmp_less(bin.arrived_at, time + length_)) return time;
+      if (!is_young(bin) && bin.came_within(time, length_)) return time;
     }
     return std::nullopt;
   }
@@ -134,23 +151,19 @@ std::vector<ledger::Pack> packs_to_read(const Traffic& traffic,
                                         const ledger::ArrivalBook& arrivals) {
   std::vector<ledger::Pack> packs = traffic.filed.packs;
   std::erase_if(packs, [&](const ledger::Pack& pack) {
-    return is_of_one_bin(traffic, pack) ||
-           !first_bin_without_traffic(traffic, pack.times, arrivals);
+    return is_of_one_bin(traffic, pack) || has_only_traffic(traffic, pack.times, arrivals);
   });
   return packs;
 }
 
 ledger::NoteBins find_new_bins(const Traffic& traffic, const ledger::ArrivalBook& arrivals,
                                int64_t clock) {
-  ledger::NoteBins note{clock, find_traffic(begun_cells(traffic, traffic.modelled, clock))};
-  if (arrivals.bins.empty() && traffic.stored_end != 0) {
-    // The bins are older than the book. They count as new, unless their feed is dated now.
-    const uint64_t gap_start = traffic.stored_end + (kMostIdleBins + 1) * traffic.bin_seconds;
-    note.were_live = std::cmp_less(clock, gap_start);
+  ledger::NoteBins note{clock};
+  for (const auto& [time, cells] : take_account(traffic, arrivals, clock).cells) {
+    note.has_traffic[time.low] = cells >= kLeastCells;
   }
-  for (const auto& [time, has_traffic] : find_traffic(packed_cells(traffic))) {
-    note.has_traffic[time] |= has_traffic;
-  }
+  const bool are_older_than_book = arrivals.bins.empty() && traffic.stored_end != 0;
+  note.were_live = are_older_than_book && was_live(traffic, note.has_traffic, clock);
   std::erase_if(note.has_traffic,
                 [&](const auto& bin) { return arrivals.knows(bin.first, bin.second); });
   return note;
@@ -162,13 +175,11 @@ SpanEnd choose_end(const Traffic& traffic, Span span, ledger::ArrivalBook arriva
   const uint64_t width = traffic.bin_seconds;
   const uint64_t wanted = follow(traffic, span, clock);
   const uint64_t wanted_start = start_of(traffic, wanted, bins);
-  std::vector<Run> runs = find_runs(traffic, arrivals, clock);
-  // Until cells are counted, they are taken to be new, and to close no gap.
-  if (const auto bin = first_uncounted_bin(traffic, arrivals); bin && !is_window) {
-    arrivals.bins[*bin].arrived_at = clock;
-    if (!runs.empty() && runs.front().first > *bin + (1 + kMostIdleBins) * width) {
-      runs.insert(runs.begin(), {*bin, *bin + width});
-    }
+  const Account account = take_account(traffic, arrivals, clock);
+  const std::vector<Run> runs = find_runs(traffic, account, arrivals, clock);
+  // Until cells are counted, they are taken to be in a new bin, and to close no gap.
+  for (const auto& [times, cells] : account.uncounted) {
+    if (const auto bin = arrivals.first_new_bin(times, 0, width)) arrivals.bins[*bin] = {clock};
   }
   const Ages ages(arrivals, bins * width, clock);
 
@@ -183,8 +194,9 @@ SpanEnd choose_end(const Traffic& traffic, Span span, ledger::ArrivalBook arriva
     expire(ages.last_of_live_feed(run.first, due));
   }
   for (auto run = runs.begin(); run != runs.end(); ++run) {
-    const uint64_t gap_end =
-        run + 1 == runs.end() ? wanted_start : std::min((run + 1)->first, wanted_start);
+    // The last idle bins before a run have no gap after them.
+    const uint64_t next = run + 1 == runs.end() ? UINT64_MAX : (run + 1)->first;
+    const uint64_t gap_end = std::min(start_of(traffic, next, kMostIdleBins + 1), wanted_start);
     if (!ages.first_young(start(), gap_end)) continue;
     end = std::max(end, follow(traffic, span, clock, run->end + kMostIdleBins * width));
     if (const std::optional<uint64_t> young = ages.first_young(start(), gap_end)) {

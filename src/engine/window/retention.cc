@@ -83,7 +83,8 @@ Traffic traffic_of(const ledger::State& state, const WindowCheck& check, const B
           .refused = bins.refused.by_time(),
           .filed = std::move(filed),
           .window_end = end,
-          .stored_end = state.history.span ? state.history.span->traffic_end : end};
+          .stored_end = state.history.span ? state.history.span->traffic_end : end,
+          .founded_at = state.founding.born};
 }
 
 // The ledger has only a pack's first and last time, which hide a gap between them.
@@ -114,13 +115,20 @@ ledger::ArrivalBook note_arrivals(const Attempt& attempt, const Traffic& traffic
   ledger::ArrivalBook arrivals = attempt.state().arrivals;
   const ledger::NoteBins note = find_new_bins(traffic, arrivals, clock);
   arrivals.add(note);
-  if (note.has_traffic.empty() || attempt.state().roster.protocol() < kLevel8) return arrivals;
+  if (note.has_traffic.empty()) return arrivals;
   try {
     attempt.site.ledger.propose(note);
   } catch (const Error& error) {
     spdlog::warn("could not record when some bins arrived: {}", error.what());
   }
   return arrivals;
+}
+
+// Whether the stripe's first row is in a bin from `start` on that the book lacks.
+bool brings_new_bin(const ledger::Stripe& stripe, const ledger::ArrivalBook& arrivals,
+                    uint64_t start) {
+  const uint64_t bin = stripe.times.first.low;
+  return bin >= start && !arrivals.bins.contains(bin);
 }
 
 // Whether a bin can be filed, and so stay stored, although no traffic has moved the window past it.
@@ -166,17 +174,38 @@ WindowMove follow_traffic(const Traffic& traffic, const ledger::ArrivalBook& arr
   return move;
 }
 
-// Moves the history's end where no filing does.
-void catch_history_up(const Attempt& attempt, uint64_t window_end, const WindowMove& move) LOCKED {
-  const auto& span = attempt.state().history.span;
-  if (!span) return;
-  const uint64_t end =
-      std::max(std::min(move.stored_end.value_or(window_end), window_end), move.released_end);
+// Where the stored bins end once the window ends there.
+uint64_t stored_end_at(uint64_t window_end, const WindowMove& move) {
+  return std::max(std::min(move.stored_end.value_or(window_end), window_end), move.released_end);
+}
+
+// Whether the ledger agrees that the bins before `plan.start` may go. It does not if a batch that
+// the workers have yet to count may have brought one of them.
+bool is_approved(const Attempt& attempt, const ledger::PlanExpiry& plan) LOCKED {
+  const ledger::State& state = attempt.state();
+  if (state.roster.protocol() < kLevel9) return true;
+  const ledger::ExpiryBook& book = state.expiry;
+  const uint64_t start = state.dropped_before(state.next_version());
+  const bool is_news = std::max(plan.start, start) != std::max(book.approved_start, start) ||
+                       book.closed_before > std::max(plan.start, start);
   try {
-    if (end > span->traffic_end) attempt.site.ledger.propose(ledger::EndHistory{end});
+    if (is_news) attempt.site.ledger.propose(plan);
+  } catch (const Error& error) {
+    spdlog::warn("could not record which bins are due to expire: {}", error.what());
+  }
+  return plan.start <= book.decided_start(state);
+}
+
+// Moves the history's end where no filing does. Returns whether it was behind.
+bool catch_history_up(const Attempt& attempt, uint64_t end) LOCKED {
+  const auto& span = attempt.state().history.span;
+  if (!span || end <= span->traffic_end) return false;
+  try {
+    attempt.site.ledger.propose(ledger::EndHistory{end});
   } catch (const Error& error) {
     spdlog::warn("could not let the history expire: {}", error.what());
   }
+  return true;
 }
 
 bool history_lags(const ledger::State& state, uint64_t window_end) {
@@ -221,12 +250,12 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   const Bins bins = gather_bins(attempt, team, check, share);
   if (!team.is_root()) return team.agree(WindowMove());
   const int64_t clock = choose_clock(bins.clocks, bins.nonzeros);
-  auto [traffic, history_may_lag, pressure] = locked(attempt.env(), [&]() LOCKED {
+  auto [traffic, retention, history_may_lag, pressure] = locked(attempt.env(), [&]() LOCKED {
     const ledger::State& state = attempt.state();
     const Pressure if_full =
         check.overdue && bins.has_waiting_sender ? Pressure::kOverdue : Pressure::kFull;
     return std::tuple(
-        traffic_of(state, check, bins, share.window_start), state.history.is_kept(state),
+        traffic_of(state, check, bins, share.window_start), state.retention.setting(), state.history.is_kept(state),
         check.full && may_file_early(state, share.window_start) ? if_full : Pressure::kNone);
   });
   read_contents(attempt, traffic);
@@ -236,13 +265,24 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
       follow_traffic(traffic, arrivals, clock, share.window_start, history_may_lag, pressure);
   std::optional<Key> end = std::max(move.start, share.window_start);
   if (end) end->low += check.bins * traffic.bin_seconds;
+  const uint64_t stored_start =
+      start_of(traffic, stored_end_at(end.value_or(Key()).low, move), traffic.stored_bins);
+  const ledger::PlanExpiry plan{attempt.number, retention, share.through, stored_start};
+  if (!locked(attempt.env(), [&]() LOCKED { return is_approved(attempt, plan); })) {
+    return team.agree(WindowMove{.needs_another_check = true});
+  }
   move.far_future = find_far_future(bins.nonzeros, end, std::ranges::max(bins.clocks));
   // Later bins have less to outweigh once some cells have left, or late rows have been summed.
   move.needs_another_check |= (move.start || !traffic.filed.late.empty()) &&
                               bins.nonzeros.lower_bound(end.value_or(Key())) != bins.nonzeros.end();
+  // Late rows' bins can be noted only once they are in packs.
+  move.needs_another_check |= std::ranges::any_of(traffic.filed.late, [&](const auto& late) {
+    return brings_new_bin(late.stripe, arrivals, stored_start);
+  });
   attempt.env().locked([&]() LOCKED {
     move.needs_another_check |= attempt.state().arrivals.bins.size() < arrivals.bins.size();
-    catch_history_up(attempt, traffic.window_end, move);
+    // The later bins then have less to outweigh too.
+    move.needs_another_check |= catch_history_up(attempt, stored_end_at(traffic.window_end, move));
     // The history's end follows the window's only at a check after the move.
     move.needs_another_check |= history_lags(attempt.state(), end.value_or(Key()).low);
     follow_history(attempt.state(), share.window_start, move);
@@ -294,13 +334,19 @@ bool WindowSchedule::watch_room(Time now) {
   return refused_for_ >= kRefusedUntilFull;
 }
 
-std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed) {
+std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed, ledger::StripeNumber stored_through) {
   const ledger::State& state = attempt_.state();
   const Time now = attempt_.env().now();
   const bool full = watch_room(now);
   if (state.retention.bins == 0 || state.must_open_window()) {
     last_retention_ = {};  // So that a check follows as soon as there may be a window again.
     return std::nullopt;
+  }
+  // A bin's wait at a gap begins with the check that notes it.
+  for (seen_through_ = std::max(seen_through_, state.catalog.saved_through);
+       seen_through_ < stored_through; ++seen_through_) {
+    is_called_for_ |= brings_new_bin(state.catalog.stripe(seen_through_ + 1), state.arrivals,
+                                     state.expiry.decided_start(state));
   }
   const std::optional<uint64_t> filed = filed_until(state);
   if (state.latest() == nullptr || (now < next_ && filed <= filed_until_)) return std::nullopt;
@@ -315,7 +361,7 @@ std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed) {
     check.overdue = overdue_at_.has_value();
     overdue_at_ = overdue_at_.value_or(now) + bin_time;
   }
-  const ledger::Retain retention{check.bins, state.retention.history_bins};
+  const ledger::Retain retention = state.retention.setting();
   const bool passed = newest_time_.low >= state.window_end().value_or(1);
   const bool is_unfinished =
       is_called_for_ || filed > state.latest()->figures.window_start.value_or(Key()).low;

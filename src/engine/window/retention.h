@@ -51,7 +51,7 @@ class WindowSchedule {
   explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
   // If it returns a check, plan_window() must be called with it.
-  std::optional<WindowCheck> take_check(bool is_gate_closed) LOCKED;
+  std::optional<WindowCheck> take_check(bool is_gate_closed, ledger::StripeNumber stored_through) LOCKED;
 
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
 
@@ -65,6 +65,7 @@ class WindowSchedule {
   Time next_;
   ledger::Retain last_retention_;
   bool is_called_for_ = false;
+  ledger::StripeNumber seen_through_ = 0;
   uint64_t filed_until_ = 0;  // At the last check.
   std::optional<Time> overdue_at_;
   Key newest_time_;  // Among the entries since the last check.

@@ -26,6 +26,8 @@ struct Traffic {
   uint64_t window_end = 0;
   uint64_t stored_end = 0;
 
+  int64_t founded_at = 0;  // By the clocks.
+
   std::map<ledger::Serial, history::CellsByTime> contents;  // Of some packs. See packs_to_read().
 };
 

@@ -171,7 +171,25 @@ TEST(Gap, StraysDoNotBridgeIt) {
   EXPECT_EQ(last_stored(with_run({{900, 1'000'000}}, 51, 900, 9)), 50);
 }
 
-TEST(Gap, ItGuardsATrickleToo) { EXPECT_EQ(new_window(with_run({{90, 5000}}, 50, 56, 3)), 50); }
+TEST(Gap, ItGuardsATrickleToo) {
+  EXPECT_EQ(new_window(with_run({{90, 5000}}, 50, 56, 3)), 48);
+  EXPECT_EQ(new_window(with_run({{49, 9}, {90, 5000}}, 50, 56, 1)), 47);
+}
+
+TEST(Gap, AHeartbeatDoesNotCloseItWhicheverComesFirst) {
+  const Traffic traffic = history_with(with_run(with_run({}, 51, 90, 8), 90, 150, 1000));
+  const Traffic heartbeat = traffic_of(with_run({}, 51, 90, 8), {}, {});
+  EXPECT_EQ(last_hour(traffic, arrived(traffic, 10'000, arrived(heartbeat, 10'000)), 10'000), 50);
+}
+
+TEST(Gap, TheSameCellsInTwoPacksDoNotCloseIt) {
+  Traffic traffic = history_with({{60, 1000}}, with_run({}, 51, 60, 8));
+  const std::vector packs = traffic.filed.packs;
+  std::ranges::copy(packs, std::back_inserter(traffic.filed.packs));
+  ledger::ArrivalBook book;
+  book.add(find_new_bins(traffic, book, 10'000 * kHour));
+  EXPECT_EQ(last_hour(traffic, book, 10'000), 50);
+}
 
 TEST(Gap, AFewStraysBeforeAllTrafficHoldNothing) {
   EXPECT_EQ(new_window(with_run({{3, 2}, {20, 1}}, 50, 60, 1000)), 57);
@@ -239,14 +257,20 @@ TEST(Gap, OneInsideAPackIsSeen) {
 }
 
 TEST(Gap, ALiveFeedThatIsOlderThanTheBookPaysNothingForAnOutage) {
-  const auto last_after_outage = [](int64_t upgraded_at) {
+  const auto last_after_outage = [](int64_t founded_at, int64_t upgraded_at) {
+    Traffic before = history_with({});
+    before.founded_at = founded_at * kHour;
     ledger::ArrivalBook book;
-    book.add(find_new_bins(history_with({}), book, upgraded_at * kHour));
-    return last_hour(history_with({{55, 1000}}), book, 55);
+    book.add(find_new_bins(before, book, upgraded_at * kHour));
+    const int64_t now = upgraded_at + 3;
+    return last_hour(history_with({{now, 1000}}), book, now);
   };
-  EXPECT_EQ(last_after_outage(50), 55);
-  EXPECT_EQ(last_after_outage(52), 55);
-  EXPECT_EQ(last_after_outage(53), 50);  // These may be old logs that have just been loaded.
+  EXPECT_EQ(last_after_outage(50, 50), 53);
+  EXPECT_EQ(last_after_outage(52, 52), 55);
+  EXPECT_EQ(last_after_outage(5, 80), 83);
+  // These may be old logs that have just been loaded.
+  EXPECT_EQ(last_after_outage(53, 53), 50);
+  EXPECT_EQ(last_after_outage(5, 91), 50);
 }
 
 // Gives the hours by which a window of three lags behind a feed that is dated now.

@@ -9,6 +9,7 @@
 #include "env/os/scratch_folder.h"
 #include "testing/simulation/promises.h"
 #include "testing/simulation/scenario_test.h"
+#include "testing/simulation/simulated_link.h"
 #include "tools/backup/restore.h"
 
 namespace tidecp::simulation {
@@ -18,36 +19,6 @@ using backup::Folder;
 
 // Ends a command as SIGKILL would.
 struct Killed {};
-
-class SimulatedLink final : public backup::Link {
- public:
-  explicit SimulatedLink(Cluster& cluster) : cluster_(cluster) {}
-
-  std::function<void(std::string_view path)> before_request = [](std::string_view) {};
-
-  Bytes post(std::string_view path, BytesView body, bool stays) override {
-    before_request(path);
-    for (const Time deadline = now() + 30s;; sleep(100ms), stays = false) {
-      if (!stays) node_ = cluster_.any_of(cluster_.members());
-      Bytes reply;
-      const std::optional<Error> error = cluster_.ask(
-          node_, [&](node::Node& node) { reply = node.services().backups.answer(path, body); });
-      if (!error) return reply;
-      if (error->code() != Code::kUnavailable || now() > deadline) throw Error(*error);
-    }
-  }
-
-  void for_each(size_t count, const std::function<void(size_t)>& body) override {
-    for (size_t i = 0; i < count; ++i) body(i);
-  }
-
-  Time now() override { return cluster_.now(); }
-  void sleep(Duration duration) override { cluster_.world().run_for(duration); }
-
- private:
-  Cluster& cluster_;
-  NodeId node_ = 0;
-};
 
 struct BackedUp {
   History history;
