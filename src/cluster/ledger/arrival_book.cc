@@ -38,7 +38,7 @@ void ArrivalBook::forget_traffic() {
 
 void ArrivalBook::note_restore(int64_t clock, uint64_t stored_seconds) {
   for (auto& [time, bin] : bins) {
-    if (!bin.came_within(time, stored_seconds)) bin.arrived_at = std::max(bin.arrived_at, clock);
+    if (!bin.came_within(time, stored_seconds)) bin.arrived_at = clock;
   }
 }
 

@@ -198,7 +198,7 @@ SpanEnd choose_end(const Traffic& traffic, Span span, ledger::ArrivalBook arriva
     const uint64_t next = run + 1 == runs.end() ? UINT64_MAX : (run + 1)->first;
     const uint64_t gap_end = std::min(start_of(traffic, next, kMostIdleBins + 1), wanted_start);
     if (!ages.first_young(start(), gap_end)) continue;
-    end = std::max(end, follow(traffic, span, clock, run->end + kMostIdleBins * width));
+    end = std::max(end, follow(traffic, span, clock, run->end));
     if (const std::optional<uint64_t> young = ages.first_young(start(), gap_end)) {
       expire(ages.last_stored(start(), *young));
       // Strays move no end, but a full cluster can file bins only once it has a window.

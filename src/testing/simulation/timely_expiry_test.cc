@@ -213,7 +213,7 @@ class TimelyExpiry : public Scenario, public testing::WithParamInterface<uint64_
     const uint64_t history = std::array{uint64_t{0}, span_, span_ + 10}[random_.below(3)];
     found_with(history == 0 ? 0 : window, history);
     for (const NodeId node : cluster().members()) {
-      cluster().machine(node).conditions().wall_skew_seconds = 10'000;
+      cluster().machine(node).conditions().wall_skew_seconds = 1'000'000;
     }
     world().run_for(5s);
     SimulatedLink to(cluster());
