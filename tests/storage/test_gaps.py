@@ -1,6 +1,7 @@
 """Traffic beyond a gap deletes nothing early, however the earlier hours came."""
 
 import signal
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -14,14 +15,15 @@ from tidecp import Client
 
 
 class Feed:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, width: int = 3600) -> None:
+        self.width = width
         self.cluster = cluster
         self.client = Client(cluster.urls)
         self.batches = 0
 
     def send(self, bins: Iterable[int], cells: int = 200) -> None:
         """One batch, which is published when this returns."""
-        times = [FIRST_HOUR + 3600 * it for it in bins for _ in range(cells)]
+        times = [FIRST_HOUR + self.width * it for it in bins for _ in range(cells)]
         hosts = [(10 << 24) + it % cells for it in range(len(times))]
         columns = {"src": hosts, "dst": hosts, "port": [443] * len(times), "ts": times}
         ack = self.client.send("p", self.batches, columns)
@@ -32,11 +34,11 @@ class Feed:
         return dict(self.client.get("/v1/versions/latest"))
 
     def await_start(self, field: str, first: int) -> None:
-        eventually(f"{field} at bin {first}", lambda: bool(self.latest()[field] == FIRST_HOUR + 3600 * first))
+        eventually(f"{field} at bin {first}", lambda: bool(self.latest()[field] == FIRST_HOUR + self.width * first))
 
     def stored(self) -> list[int]:
         rows = self.client.query(from_=0, group_by=["hour"], limit=None).rows
-        return [(it["hour"] - FIRST_HOUR) // 3600 for it in rows]
+        return [(it["hour"] - FIRST_HOUR) // self.width for it in rows]
 
     def restart(self, **flags: float) -> None:
         kill(self.cluster.nodes, signal.SIGTERM)
@@ -110,3 +112,16 @@ def test_a_gap_inside_one_batch_of_late_rows_is_seen(start_cluster: StartCluster
     assert feed.stored()[:3] == [0, 1, 2]
     let_expire(feed.cluster.urls)
     feed.await_start("history_start", 30)
+
+
+def test_the_window_catches_up_once_heavy_bins_have_gone(start_cluster: StartCluster) -> None:
+    flags = ("--bin-seconds", 2, "--retain-hours", 4 / 3600, "--history-hours", 60 / 3600)
+    feed = Feed(start_cluster(1, *flags, rank=2), width=2)
+    feed.send(range(10), 20_000)
+    feed.await_start("window_start", 8)
+    feed.send(range(12, 91), 60)
+    eventually("the window's crossing", lambda: bool(feed.latest()["window_start"] > FIRST_HOUR + 2 * 12))
+    time.sleep(6)  # Until the checks that the crossing calls for have ended.
+    let_expire(feed.cluster.urls)
+    feed.await_start("window_start", 89)
+    feed.await_start("history_start", 61)
