@@ -31,9 +31,8 @@ uint64_t ExpiryBook::decided_start(const State& state) const {
 
 bool ExpiryBook::is_in_doubt(const State& state, uint64_t bin) const {
   return bin < std::max(closed_before, decided_start(state)) &&
-         state.arrivals.first_new_bin({{0, bin}, {0, bin}},
-                                      state.dropped_before(state.next_version()),
-                                      state.seconds_in(1));
+         state.arrivals.first_new_bin(
+             {{0, bin}, {0, bin}}, state.dropped_before(state.next_version()), state.seconds_in(1));
 }
 
 uint64_t ExpiryBook::approved_end(const State& state, uint64_t wish) const {

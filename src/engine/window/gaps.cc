@@ -24,6 +24,11 @@ bool has_only_traffic(const Traffic& traffic, tensor::Times times,
   return true;
 }
 
+// The bins before this time have a gap between them and a run that begins at `first`.
+uint64_t last_gap_before(const Traffic& traffic, uint64_t first) {
+  return start_of(traffic, first, kMostIdleBins + 1);
+}
+
 bool is_of_one_bin(const Traffic& traffic, const ledger::Pack& pack) {
   return pack.times.first.low / traffic.bin_seconds == pack.times.last.low / traffic.bin_seconds;
 }
@@ -74,10 +79,11 @@ std::vector<Run> find_runs(const Traffic& traffic, const Account& account,
   for (const auto& [time, bin] : arrivals.bins) {
     if (bin.has_traffic) busy.insert(time);
   }
-  const Key first_busy{0, busy.empty() ? UINT64_MAX : *busy.begin()};
+  const Key gap{0, last_gap_before(traffic, busy.empty() ? UINT64_MAX : *busy.begin())};
   int64_t earlier = 0;
-  for (const auto& [time, cells] : account.cells) earlier += time < first_busy ? cells : 0;
-  for (const auto& [times, most] : account.uncounted) earlier += times.first < first_busy ? most : 0;
+  for (const auto& [time, cells] : account.cells) earlier += time < gap ? cells : 0;
+  for (const auto& [times, most] : account.uncounted)
+    earlier += times.first < gap ? most : 0;
 
   std::vector<Run> runs(earlier >= kLeastCells ? 1 : 0);
   for (const uint64_t time : busy) {
@@ -194,9 +200,8 @@ SpanEnd choose_end(const Traffic& traffic, Span span, ledger::ArrivalBook arriva
     expire(ages.last_of_live_feed(run.first, due));
   }
   for (auto run = runs.begin(); run != runs.end(); ++run) {
-    // The last idle bins before a run have no gap after them.
     const uint64_t next = run + 1 == runs.end() ? UINT64_MAX : (run + 1)->first;
-    const uint64_t gap_end = std::min(start_of(traffic, next, kMostIdleBins + 1), wanted_start);
+    const uint64_t gap_end = std::min(last_gap_before(traffic, next), wanted_start);
     if (!ages.first_young(start(), gap_end)) continue;
     end = std::max(end, follow(traffic, span, clock, run->end));
     if (const std::optional<uint64_t> young = ages.first_young(start(), gap_end)) {

@@ -255,7 +255,8 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
     const Pressure if_full =
         check.overdue && bins.has_waiting_sender ? Pressure::kOverdue : Pressure::kFull;
     return std::tuple(
-        traffic_of(state, check, bins, share.window_start), state.retention.setting(), state.history.is_kept(state),
+        traffic_of(state, check, bins, share.window_start), state.retention.setting(),
+        state.history.is_kept(state),
         check.full && may_file_early(state, share.window_start) ? if_full : Pressure::kNone);
   });
   read_contents(attempt, traffic);
@@ -334,7 +335,8 @@ bool WindowSchedule::watch_room(Time now) {
   return refused_for_ >= kRefusedUntilFull;
 }
 
-std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed, ledger::StripeNumber stored_through) {
+std::optional<WindowCheck> WindowSchedule::take_check(bool is_gate_closed,
+                                                      ledger::StripeNumber stored_through) {
   const ledger::State& state = attempt_.state();
   const Time now = attempt_.env().now();
   const bool full = watch_room(now);

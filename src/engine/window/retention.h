@@ -51,7 +51,8 @@ class WindowSchedule {
   explicit WindowSchedule(const Attempt& attempt) : attempt_(attempt) {}
 
   // If it returns a check, plan_window() must be called with it.
-  std::optional<WindowCheck> take_check(bool is_gate_closed, ledger::StripeNumber stored_through) LOCKED;
+  std::optional<WindowCheck> take_check(bool is_gate_closed,
+                                        ledger::StripeNumber stored_through) LOCKED;
 
   void note_time(Key time) { newest_time_ = std::max(newest_time_, time); }
 

@@ -104,11 +104,13 @@ class Judge {
     return false;
   }
 
-  // Whether it has under ten cells together with the bins up to the next busy one.
+  // Whether it has under ten cells together with the later bins that have a gap before the next
+  // busy one.
   bool is_stray(uint64_t bin) const {
     uint64_t sum = 0;
     for (auto next = cells_.find(bin); next != cells_.end(); ++next) {
-      if (next->first != bin && !is_idle(next->first)) break;
+      const uint64_t at = next->first;
+      if (at != bin && !(is_idle(at) && is_idle(at + 1) && is_idle(at + 2))) break;
       sum += next->second;
     }
     return sum < kBusy;
@@ -183,7 +185,8 @@ class TimelyExpiry : public Scenario, public testing::WithParamInterface<uint64_
   }
 
   void watch_for(Duration duration) {
-    for (const Time end = world().now() + duration; world().now() < end; world().run_for(2s)) look();
+    for (const Time end = world().now() + duration; world().now() < end; world().run_for(2s))
+      look();
   }
 
   // Many come while the one before is still moving the window.
