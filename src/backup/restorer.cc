@@ -158,9 +158,8 @@ void Restorer::apply(const Apply& request) {
   const Receipts stored = store_log(*open({request.backup}), log_to_back_up(backup));
   adapt(backup, settings, *state_.work.heirs(), site_.options.first_tiles_per_node,
         [&](ObjectId former) { return stored.at(former); });
-  const int64_t now = wall_seconds();
-  backup.arrivals.note_restore(now, backup.seconds_in(backup.retention.stored_bins()));
-  backup.sensors.apply({backup}, ledger::stamp_of_left_over(backup.sensors, now));
+  backup.arrivals.note_restore(backup.seconds_in(backup.retention.stored_bins()));
+  backup.sensors.apply({backup}, ledger::stamp_of_left_over(backup.sensors, wall_seconds()));
   const Bytes snapshot = unlocked(env_, [&] {
     Bytes bytes = encode_snapshot(backup);
     ledger::decode_snapshot(bytes);  // Applying the record must not throw.

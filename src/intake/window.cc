@@ -7,12 +7,14 @@ namespace {
 
 constexpr Duration kChangePatience = 15s;
 constexpr Duration kPeerPatience = 3s;
-constexpr size_t kMostClocksAsked = 4;
+constexpr Duration kClockLife = 60s;
 
 struct AskClock {
   static constexpr net::MessageKind kKind = 90;
   static constexpr Lane kLane = Lane::kControl;
   using Reply = int64_t;
+
+  wire::Added<bool> of_majority;  // Otherwise it is the node's own.
 };
 
 uint64_t entries_before(const TimeCounts& times, uint64_t start) {
@@ -32,7 +34,9 @@ Window::Window(net::Rpc& rpc, ledger::Ledger& ledger, uint64_t retain_seconds,
       state_(ledger.state()),
       retain_seconds_(retain_seconds),
       history_seconds_(history_seconds) {
-  rpc.serve<AskClock>([this](NodeId, AskClock) { return rpc_.env().wall_seconds(); });
+  rpc.serve<AskClock>([this](NodeId, AskClock ask) {
+    return ask.of_majority.value ? majority_clock() : rpc_.env().wall_seconds();
+  });
 }
 
 bool Window::matters() const {
@@ -111,22 +115,37 @@ uint64_t Window::horizon_at(int64_t wall_seconds) const {
   return std::max(now, state_.window_end().value_or(0)) + kPolicy.most_seconds_ahead;
 }
 
-// Among this node's clock, and those of the first half to answer of a few workers.
+// The leader asks for all, so that a misdated feed does not have every node call every other.
 int64_t Window::latest_clock() {
-  int64_t latest = rpc_.env().wall_seconds();
-  net::Calls<AskClock> calls(rpc_);
-  for (const auto& [node, member] : state_.roster.members) {
-    if (node == rpc_.self() || (state_.work.attempt != 0 && !state_.is_worker(node))) continue;
-    if (calls.outstanding() < kMostClocksAsked) calls.add(node, {});
+  const std::optional<NodeId> leader = ledger_.consensus().leader();
+  if (!leader || leader == rpc_.self() || state_.roster.protocol() < kLevel9) {
+    return majority_clock();
   }
-  const Time deadline = rpc_.env().now() + kPeerPatience;
-  for (size_t wanted = (calls.outstanding() + 1) / 2; wanted > 0;) {
+  const int64_t theirs = rpc_.call(*leader, AskClock{{true}}, 2 * kPeerPatience);
+  return std::max(theirs, rpc_.env().wall_seconds());
+}
+
+// The latest among a majority of the voters, of which one at least is right.
+int64_t Window::majority_clock() {
+  Env& env = rpc_.env();
+  if (reading_ && env.now() < reading_->at + kClockLife) {
+    return std::max(reading_->seconds + (env.now() - reading_->at) / 1s, env.wall_seconds());
+  }
+  const fragments::NodeSet voters = state_.roster.voters();
+  size_t wanted = voters.size() / 2 + (voters.contains(rpc_.self()) ? 0 : 1);
+  int64_t latest = env.wall_seconds();
+  net::Calls<AskClock> calls(rpc_);
+  for (const NodeId node : std::views::keys(state_.roster.members)) {
+    if (voters.contains(node) && node != rpc_.self()) calls.add(node, {});
+  }
+  for (const Time deadline = env.now() + kPeerPatience; wanted > 0;) {
     const auto answer = calls.next(deadline);
     if (!answer) throw Error(Code::kUnavailable, "too few other nodes tell this one the time");
     if (!answer->reply) continue;
     latest = std::max(latest, *answer->reply);
     --wanted;
   }
+  reading_ = {latest, env.now()};
   return latest;
 }
 

@@ -39,12 +39,19 @@ class Window {
   bool is_about_to_grow() const;
   uint64_t horizon_at(int64_t wall_seconds) const;
   int64_t latest_clock();
+  int64_t majority_clock();
+
+  struct ClockReading {
+    int64_t seconds = 0;
+    Time at;
+  };
 
   net::Rpc& rpc_;
   ledger::Ledger& ledger_;
   const ledger::State& state_;
   const uint64_t retain_seconds_;
   const uint64_t history_seconds_;
+  std::optional<ClockReading> reading_;  // The last of majority_clock().
 };
 
 }  // namespace tidecp::intake

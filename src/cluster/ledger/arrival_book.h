@@ -53,8 +53,11 @@ struct ArrivalBook {
   // Release 0.8.0 took some bins of a few cells for traffic, so the root counts them all again.
   void forget_traffic();
 
-  // A backup's bins come to the new cluster now, unless they were of a feed that is dated now.
-  void note_restore(int64_t clock, uint64_t stored_seconds);
+  // No bin has arrived after this time, whatever a fast clock said. Returns whether one seemed to.
+  bool redate(int64_t clock);
+
+  // A backup's bins are dated anew by the next note, unless they were of a feed that is dated now.
+  void note_restore(uint64_t stored_seconds);
 
   Flaw flaw(const State& /*state*/) const { return {}; }
 };

@@ -82,8 +82,7 @@ std::vector<Run> find_runs(const Traffic& traffic, const Account& account,
   const Key gap{0, last_gap_before(traffic, busy.empty() ? UINT64_MAX : *busy.begin())};
   int64_t earlier = 0;
   for (const auto& [time, cells] : account.cells) earlier += time < gap ? cells : 0;
-  for (const auto& [times, most] : account.uncounted)
-    earlier += times.first < gap ? most : 0;
+  for (const auto& [times, most] : account.uncounted) earlier += times.first < gap ? most : 0;
 
   std::vector<Run> runs(earlier >= kLeastCells ? 1 : 0);
   for (const uint64_t time : busy) {

@@ -111,11 +111,13 @@ void read_contents(const Attempt& attempt, Traffic& traffic) {
 // Returns the ledger's book with the bins that are new. If it cannot take them yet, they count as
 // new at each check.
 ledger::ArrivalBook note_arrivals(const Attempt& attempt, const Traffic& traffic,
-                                  int64_t clock) LOCKED {
+                                  Clocks clocks) LOCKED {
   ledger::ArrivalBook arrivals = attempt.state().arrivals;
-  const ledger::NoteBins note = find_new_bins(traffic, arrivals, clock);
+  ledger::NoteBins note = find_new_bins(traffic, arrivals, clocks.early);
+  note.clock = clocks.late;
+  const bool redates = attempt.state().roster.protocol() >= kLevel9 && arrivals.redate(clocks.late);
   arrivals.add(note);
-  if (note.has_traffic.empty()) return arrivals;
+  if (note.has_traffic.empty() && !redates) return arrivals;
   try {
     attempt.site.ledger.propose(note);
   } catch (const Error& error) {
@@ -249,7 +251,9 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
                        const Share& share) {
   const Bins bins = gather_bins(attempt, team, check, share);
   if (!team.is_root()) return team.agree(WindowMove());
-  const int64_t clock = choose_clock(bins.clocks, bins.nonzeros);
+  const size_t voters =
+      locked(attempt.env(), [&]() LOCKED { return attempt.state().roster.voters().size(); });
+  const Clocks clocks = choose_clocks(bins.clocks, voters, bins.nonzeros);
   auto [traffic, retention, history_may_lag, pressure] = locked(attempt.env(), [&]() LOCKED {
     const ledger::State& state = attempt.state();
     const Pressure if_full =
@@ -261,9 +265,9 @@ WindowMove plan_window(const Attempt& attempt, Team& team, const WindowCheck& ch
   });
   read_contents(attempt, traffic);
   const ledger::ArrivalBook arrivals =
-      locked(attempt.env(), [&]() LOCKED { return note_arrivals(attempt, traffic, clock); });
-  WindowMove move =
-      follow_traffic(traffic, arrivals, clock, share.window_start, history_may_lag, pressure);
+      locked(attempt.env(), [&]() LOCKED { return note_arrivals(attempt, traffic, clocks); });
+  WindowMove move = follow_traffic(traffic, arrivals, clocks.early, share.window_start,
+                                   history_may_lag, pressure);
   std::optional<Key> end = std::max(move.start, share.window_start);
   if (end) end->low += check.bins * traffic.bin_seconds;
   const uint64_t stored_start =

@@ -226,11 +226,12 @@ std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t c
   return next > current ? std::optional(next) : std::nullopt;
 }
 
-int64_t choose_clock(std::vector<int64_t> clocks, const CellsByTime& cells) {
+Clocks choose_clocks(std::vector<int64_t> clocks, size_t voters, const CellsByTime& cells) {
   std::ranges::sort(clocks);
-  const int64_t earlier = clocks[(clocks.size() - 1) / 2];
-  const bool precedes_all = !cells.empty() && std::cmp_less(earlier, cells.begin()->first.low);
-  return precedes_all ? clocks[clocks.size() / 2] : earlier;
+  const size_t wrong = std::min(largest_minority(voters), clocks.size() - 1);
+  const auto [early, late] = std::minmax(clocks[wrong], clocks[clocks.size() - 1 - wrong]);
+  const bool precedes_all = !cells.empty() && std::cmp_less(early, cells.begin()->first.low);
+  return {precedes_all ? late : early, late};
 }
 
 std::optional<Key> find_far_future(const CellsByTime& cells, std::optional<Key> window_end,

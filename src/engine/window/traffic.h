@@ -54,10 +54,15 @@ Key start_after_oldest_bin(const Traffic& traffic, Key current);
 std::optional<Key> overdue_window(const Traffic& traffic, Key current, int64_t clock,
                                   uint64_t traffic_end);
 
-// The time to choose a window by: the median of the workers' clocks, so that no one clock moves the
-// window or stops it. Of two middle ones it is the earlier, which expires less, unless all cells
-// lie ahead of that.
-int64_t choose_clock(std::vector<int64_t> clocks, const history::CellsByTime& cells);
+// The true time lies between these, unless more than a minority of the voters' clocks are wrong.
+struct Clocks {
+  int64_t early = 0;  // What is due goes by this,
+  int64_t late = 0;   // and a bin's arrival by this.
+};
+
+// From the clocks of the workers, which may be only a bare majority. With all of them it is their
+// median. An early time that precedes all cells is plainly wrong, and gives way to the late one.
+Clocks choose_clocks(std::vector<int64_t> clocks, size_t voters, const history::CellsByTime& cells);
 
 // The first time of the cells that lie so far ahead of the clock and of the window that no wrong
 // clock explains it, if there are any. They were stored before retention was set.

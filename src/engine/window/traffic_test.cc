@@ -341,11 +341,18 @@ TEST(Retention, TooLittleDataHasNoWindow) {
 
 TEST(Retention, NoOneClockMovesTheWindowOrStopsIt) {
   const std::map<Key, int64_t> cells{{{0, 900}, 500}, {{0, 9000}, 500}};
-  EXPECT_EQ(choose_clock({10, 1000, 1001}, cells), 1000);
-  EXPECT_EQ(choose_clock({9000, 1000, 1001}, cells), 1001);
-  EXPECT_EQ(choose_clock({9000, 1000}, cells), 1000);
-  EXPECT_EQ(choose_clock({10, 1000}, cells), 1000);
-  EXPECT_EQ(choose_clock({1000}, {}), 1000);
+  const auto range = [&](std::vector<int64_t> clocks, size_t voters) {
+    const auto [early, late] = choose_clocks(std::move(clocks), voters, cells);
+    return std::pair(early, late);
+  };
+  EXPECT_EQ(range({10, 1000, 1001}, 3), std::pair(1000L, 1000L));
+  EXPECT_EQ(range({9000, 1000, 1001}, 3), std::pair(1001L, 1001L));
+  EXPECT_EQ(range({9000, 1000}, 2), std::pair(1000L, 9000L));
+  EXPECT_EQ(range({10, 1000}, 2), std::pair(1000L, 1000L));
+  EXPECT_EQ(range({1000}, 1), std::pair(1000L, 1000L));
+  // Two wrong clocks of five are most of the three that work.
+  EXPECT_EQ(range({950, 950, 1000}, 5), std::pair(950L, 1000L));
+  EXPECT_EQ(range({1000, 9000, 9000}, 5), std::pair(1000L, 9000L));
 }
 
 }  // namespace

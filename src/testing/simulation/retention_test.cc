@@ -46,6 +46,64 @@ TEST_P(SlowClock, AtTheRootDropsNoRowAndStopsNoExpiry) {
 
 INSTANTIATE_TEST_SUITE_P(Nodes, SlowClock, testing::Values(2, 3, 5));
 
+class WrongClocks : public SlowClock {
+ protected:
+  void found_with(NodeId nodes, const std::map<NodeId, int64_t>& skews) {
+    Plan plan = calm_plan(nodes);
+    plan.options.retain_seconds = 24 * kHour;
+    trial_.emplace(plan, false);
+    for (const NodeId node : cluster().members()) {
+      cluster().machine(node).conditions().wall_skew_seconds =
+          skews.contains(node) ? skews.at(node) : 0;
+    }
+    await_workers(nodes);
+  }
+
+  void await_workers(size_t count) {
+    ASSERT_TRUE(
+        world().run_until([&] { return state().work.workers->size() == count; }, 90s, 10ms));
+  }
+
+  void TearDown() override {}  // The clients' record lacks these batches.
+};
+
+TEST_F(WrongClocks, AMinorityLeavesOutNoRow) {
+  constexpr int64_t kSkew = -9000 * kHour;
+  found_with(7, {{0, kSkew}, {2, kSkew}, {3, kSkew}});
+  for (uint64_t age = 2000; age > 1000; age -= 50) {
+    EXPECT_EQ(send(0, age).ahead_of_clock, 0) << age;
+    world().run_for(20s);
+  }
+}
+
+TEST_F(WrongClocks, OneOfTwoWorkersDoesNotEndTheWaitAtAGap) {
+  found_with(3, {{0, -48 * kHour}});
+  cluster().stop(2);
+  await_workers(2);
+  send(1, 700);
+  world().run_for(10s);
+  cluster().start(2);
+  await_workers(3);
+  send(1, 500);
+  world().run_for(30s);
+  EXPECT_EQ(state().latest()->figures.nonzeros, 40);
+}
+
+TEST_F(WrongClocks, AFastOneDatesNoArrivalForGood) {
+  found_with(3, {{0, 9000 * kHour}});
+  cluster().stop(2);
+  await_workers(2);
+  send(1, 700);
+  world().run_for(10s);
+  cluster().start(2);
+  await_workers(3);
+  send(1, 500);
+  world().run_for(10s);
+  for (const NodeId node : {1, 2})
+    cluster().machine(node).conditions().wall_skew_seconds = 25 * kHour;
+  EXPECT_TRUE(world().run_until([&] { return state().latest()->figures.nonzeros == 20; }, 30s, 1s));
+}
+
 class Forwarding : public SlowClock {};
 
 TEST_F(Forwarding, ANodeThatLagsCountsOldRowsByTheWindowThatItsWriterKnows) {
