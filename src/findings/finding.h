@@ -41,7 +41,8 @@ struct ByKind {
   bool operator==(const ByKind&) const = default;
 };
 
-// Two findings with one subject are the same finding. A scan is known by its source, a beacon by
+// Two findings with one subject are the same finding, unless they are moving beacons of two sites.
+// A scan is known by its source, a beacon by
 // its destination and port, or by its source and port if it moves, and a distributed scan by its
 // target.
 struct Subject {
@@ -52,6 +53,7 @@ struct Subject {
   Key port;
 
   bool is_network() const { return port.high != 0; }
+  bool is_moving() const { return kind == Kind::kBeacon && port.high != 0; }
 
   friend auto operator<=>(const Subject&, const Subject&) = default;
 

@@ -52,9 +52,6 @@ void adapt_history(HistoryBook& history) {
 // These books describe the machines, and what is on their disks.
 void keep_own_books(const State& own, State& next) {
   next.founding.settings = own.founding.settings;
-  if (next.roster.protocol() < kLevel9 && own.roster.protocol() >= kLevel9) {
-    next.arrivals.forget_traffic();
-  }
   next.expiry = {};
   next.lineage.note_restore(next.roster, own.roster);
   next.roster = own.roster;
@@ -83,13 +80,14 @@ void keep_own_books(const State& own, State& next) {
 
 // Nothing if the record no longer fits the cluster, or if anything that the staged books refer to
 // is not safely stored.
-std::optional<State> restored(const State& own, const Restore& restore) {
+std::optional<State> restored(const State& own, const Restore& restore, uint32_t& its_level) {
   if (!own.backups.is_uploading(restore.backup) || !is_empty(own) ||
       checksum(own.backups.restoring->staged) != restore.checksum) {
     return std::nullopt;
   }
   // The node that staged these bytes encoded them itself.
   State next = decode_snapshot(own.backups.restoring->staged);
+  its_level = next.roster.protocol();
   bool is_stored = std::ranges::all_of(objects_to_back_up(next), [&](fragments::ObjectId object) {
     return !own.objects.is_lost(object);
   });
@@ -164,11 +162,13 @@ void adapt(State& backup, const Settings& settings, const std::vector<NodeId>& w
 
 // The cluster's own tokens stay as they are, since one of them may be running the restore.
 void State::on(const Entry& entry, const Restore& restore) {
-  std::optional<State> next = restored(*this, restore);
+  uint32_t its_level = 0;
+  std::optional<State> next = restored(*this, restore, its_level);
   if (!next) return;
   access::Tokens all_tokens = *tokens.named;
   const Retain own_retention = retention.setting();
   *this = *std::move(next);
+  if (its_level < kLevel9 && roster.protocol() >= kLevel9) mend_for_level9();
   on(entry, restore.renumber);
   // The workers start at once, and must not expire anything by the backup's retention.
   if (roster.protocol() >= kLevel9 && retention.setting() != own_retention) {

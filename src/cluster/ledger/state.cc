@@ -46,7 +46,7 @@ void State::on(const Entry& entry, const PackedSurvey& survey) {
   findings.apply(entry, survey);
   if (roster.protocol() < kLevel7 || survey.attempt != work.attempt) return;
   triage.reopen(*before, survey.update);
-  triage.hand_on(*findings.book, first_id);
+  triage.hand_on(*findings.book, first_id, roster.protocol());
 }
 
 void State::set_members(const std::vector<consensus::Member>& members) {
@@ -64,11 +64,17 @@ void State::set_members(const std::vector<consensus::Member>& members) {
 }
 
 void State::note_level(uint32_t before) {
-  if (before < kLevel9 && roster.protocol() >= kLevel9) arrivals.forget_traffic();
+  if (before < kLevel9 && roster.protocol() >= kLevel9) mend_for_level9();
   if (before >= kLevel6 || roster.protocol() < kLevel6) return;
   boost::pfr::for_each_field(*this, [this](auto& book) {
     if constexpr (requires { book.reach_level6(*this); }) book.reach_level6(*this);
   });
+}
+
+// What earlier releases may have stored wrongly.
+void State::mend_for_level9() {
+  arrivals.forget_traffic();
+  triage.gather_strays(*findings.book);
 }
 
 Flaw State::flaw() const {

@@ -129,6 +129,7 @@ struct State {
   void on(const Entry& entry, const Promote& promote);
 
   void note_level(uint32_t before);
+  void mend_for_level9();
   void publish(const Entry& entry, const Publication& publication);
   void admit(const Offer& offer);
   bool admit(const BatchStub& batch, const std::optional<CursorMove>& move);

@@ -87,6 +87,39 @@ void gather(const findings::Book& book, std::map<Subject, std::vector<const Pack
   }
 }
 
+// The findings that a case is about, but for the one whose key it has. They are among those of its
+// subject, and none if it cannot be told of which site.
+std::vector<const Packed*> heirs_of(const Subject& key, const findings::Book& book,
+                                    std::vector<const Packed*> findings) {
+  const findings::Revision* holder = book.history().find(id_in(key));
+  if (holder == nullptr || findings.empty()) return {};
+  const Subject subject = subject_of(key);
+  if (holder->finding.subject() == subject) {
+    std::erase_if(findings, [&](const Packed* it) {
+      return !subject.is_moving() || it->site != holder->finding.site || it->id >= holder->id() ||
+             book.history().find(it->id)->until <= holder->finding.born;
+    });
+    return findings;
+  }
+  const auto is_elsewhere = [&](const Packed* it) { return it->site != findings[0]->site; };
+  if (subject.is_moving() && std::ranges::any_of(findings, is_elsewhere)) return {};
+  const auto listed = std::ranges::find_if(
+      findings, [&](const Packed* it) { return book.history().find(it->id)->is_current(); });
+  return {listed != findings.end() ? *listed : findings.back()};
+}
+
+// It has all notes, and the later status and owner of those that are set.
+Case joined(Case one, Case other) {
+  if (other.changed > one.changed) std::swap(one, other);
+  if (one.status == findings::Status::kNew) one.status = other.status;
+  if (one.owner.empty()) one.owner = other.owner;
+  for (const findings::Note& note : other.notes) {
+    if (!one.shows({.note = note})) one.notes.push_back(note);
+  }
+  std::ranges::stable_sort(one.notes, {}, &findings::Note::time);
+  return one;
+}
+
 void make_room(Triage& triage, const findings::Book& book, const findings::SiteNames& sites = {}) {
   absl::flat_hash_set<Subject> remembered;
   for (const findings::Revision& it : book.history().all())
@@ -136,7 +169,7 @@ void TriageBook::reopen(const findings::Book& book, const findings::Update& upda
   cases = Shared(std::move(next));
 }
 
-void TriageBook::hand_on(const findings::Book& book, uint64_t first_id) {
+void TriageBook::hand_on(const findings::Book& book, uint64_t first_id, uint32_t level) {
   std::map<Subject, std::vector<const Packed*>> returns;
   for (uint64_t id = first_id; id < book.next_id(); ++id) {
     const findings::Revision* it = book.history().find(id);
@@ -148,14 +181,29 @@ void TriageBook::hand_on(const findings::Book& book, uint64_t first_id) {
   Triage next = *cases;
   bool has_made_room = false;
   for (const auto& [subject, findings] : returns) {
-    const Subject key = case_key(*findings.back());
-    Case first = first_case(*cases, findings);
-    first.changed = std::min(first.changed, kTimeOfCopy);
-    if (first.changed == 0 && next.of(key).changed == 0) continue;
-    if (next.put(key, first, kRoom) || std::exchange(has_made_room, true)) continue;
-    make_room(next, book);
-    next.put(key, first, kRoom);
+    for (std::span rest(findings); !rest.empty() && rest.back()->id >= first_id;
+         rest = rest.first(level < kLevel9 ? 0 : rest.size() - 1)) {
+      const Subject key = case_key(*rest.back());
+      Case first = first_case(*cases, rest);
+      first.changed = std::min(first.changed, kTimeOfCopy);
+      if (first.changed == 0 && next.of(key).changed == 0) continue;
+      if (next.put(key, first, kRoom) || std::exchange(has_made_room, true)) continue;
+      make_room(next, book);
+      next.put(key, first, kRoom);
+    }
   }
+  cases = Shared(std::move(next));
+}
+
+void TriageBook::gather_strays(const findings::Book& book) {
+  std::map<Subject, std::vector<const Packed*>> remembered;
+  cases->for_each([&](const Subject& key, const Case&) { remembered[subject_of(key)]; });
+  gather(book, remembered);
+  Triage next = *cases;
+  cases->for_each([&](const Subject& key, const Case& stray) {
+    for (const Packed* heir : heirs_of(key, book, remembered.at(subject_of(key))))
+      next.put(case_key(*heir), joined(next.of(case_key(*heir)), stray), SIZE_MAX);
+  });
   cases = Shared(std::move(next));
 }
 

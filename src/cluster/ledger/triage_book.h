@@ -25,8 +25,13 @@ struct TriageBook {
   // targets.
   void reopen(const findings::Book& book, const findings::Update& update);
 
-  // Gives each finding from that id on a copy of the case of the one whose return it is.
-  void hand_on(const findings::Book& book, uint64_t first_id);
+  // Gives each finding from that id on a copy of the case of the one whose return it is. Below
+  // protocol 9 only the last of a subject gets one.
+  void hand_on(const findings::Book& book, uint64_t first_id, uint32_t level);
+
+  // Up to 0.8.0 findings could take each other's ids, and a moving beacon could be listed several
+  // times. This gives the cases that were left behind to the findings that they are about.
+  void gather_strays(const findings::Book& book);
 
   Flaw flaw(const State& /*state*/) const { return {}; }
 };

@@ -92,6 +92,12 @@ const Case& Triage::of(const Subject& key) const {
   return found == shard->second->end() ? kUntouched : *found->second;
 }
 
+void Triage::for_each(absl::FunctionRef<void(const Subject& key, const Case&)> visit) const {
+  for (const auto& [number, shard] : shards_) {
+    for (const auto& [key, it] : *shard) visit(key, *it);
+  }
+}
+
 std::optional<Subject> Triage::last_key_of(const Subject& subject) const {
   std::optional<Subject> last;
   const auto shard = shards_.find(shard_of(subject));

@@ -66,6 +66,7 @@ inline Subject case_key(Subject subject, uint64_t id) {
   return subject;
 }
 inline Subject case_key(const Packed& finding) { return case_key(finding.subject(), finding.id); }
+inline uint64_t id_in(const Subject& key) { return key.port.high >> 8; }
 inline Subject subject_of(const Subject& key) { return case_key(key, 0); }
 
 // All cases. Copies are cheap.
@@ -77,6 +78,8 @@ class Triage {
   };
 
   const Case& of(const Subject& key) const;
+
+  void for_each(absl::FunctionRef<void(const Subject& key, const Case&)> visit) const;
 
   // The key of the case that has the newest finding of a subject, if any has a case.
   std::optional<Subject> last_key_of(const Subject& subject) const;

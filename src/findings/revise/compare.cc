@@ -25,21 +25,38 @@ std::vector<Candidate> without_known_good(std::vector<Packed> found, const Netwo
   return candidates;
 }
 
+// What a finding is known by. One source may have a moving beacon on one port at each site.
+using Identity = std::pair<Subject, uint64_t>;
+
+Identity identity_of(const Packed& finding) {
+  const Subject subject = finding.subject();
+  return {subject, subject.is_moving() ? finding.site : 0};
+}
+
 // Pairs the candidates with the book's findings, and adds those that the survey says nothing of.
+// Of several findings with one identity, which 0.8.0 could list, the first stays.
 void match(const Book& book, const Surveyed& surveyed, const Circumstances& now,
            std::vector<Candidate>& candidates, Update& update) {
-  absl::flat_hash_map<Subject, size_t> places;
+  absl::flat_hash_map<Identity, size_t> places;
   places.reserve(candidates.size());
-  for (const Candidate& it : candidates) places.emplace(it.finding.subject(), places.size());
+  for (Candidate& it : std::exchange(candidates, {})) {
+    if (places.emplace(identity_of(it.finding), candidates.size()).second)
+      candidates.push_back(std::move(it));
+  }
   const absl::flat_hash_set<Subject> crowded_out(surveyed.crowded_out.begin(),
                                                  surveyed.crowded_out.end());
   std::vector<Known> known(candidates.size());
   for (const Revision& revision : book.history().all()) {
-    const Subject subject = revision.finding.subject();
-    if (const auto place = places.find(subject); place != places.end()) {
+    const Identity identity = identity_of(revision.finding);
+    const Subject& subject = identity.first;
+    if (const auto place = places.find(identity); place != places.end()) {
       auto& [last, ended] = known[place->second];
       if (!revision.is_current()) ended = &revision;
-      if (last == nullptr || !last->is_current()) last = &revision;
+      if (last == nullptr || !last->is_current()) {
+        last = &revision;
+      } else if (revision.is_current()) {
+        update.ended.push_back({revision.id(), Cause::kUnmatched});
+      }
     } else if (!revision.is_current()) {
       continue;
     } else if (!surveyed.scope.contains(subject)) {
@@ -101,8 +118,7 @@ void seat(std::vector<Candidate>& candidates, const Circumstances& now, Update& 
 }  // namespace
 
 bool Scope::contains(const Subject& subject) const {
-  const bool is_moving = subject.kind == Kind::kBeacon && subject.port.high != 0;
-  if (is_full() || subject.kind == Kind::kDistributedScan || is_moving) return is_full();
+  if (is_full() || subject.kind == Kind::kDistributedScan || subject.is_moving()) return is_full();
   return std::ranges::binary_search(subject.kind == Kind::kBeacon ? destinations : *sources,
                                     subject.host);
 }

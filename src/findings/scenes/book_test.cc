@@ -106,6 +106,30 @@ TEST_F(BookTest, KeepsIdsAndWhatEachReadableVersionListed) {
   EXPECT_EQ(book.bytes_kept_for(readable), 0);
 }
 
+Finding poller_at(const char* site) {
+  static const flows::Sites sites = flows::Sites().with({"north"}).with({"south"});
+  Finding it = beacon(1);
+  it.src = {ipv4(0xc6336407)};
+  it.dst = {sites.key_of(ipv4(0x0a010001), site), sites.key_of(ipv4(0x0a010002), site)};
+  it.destinations = 2;
+  return it;
+}
+
+TEST_F(BookTest, OnePollerAtTwoSitesIsTwoFindingsAndMovesNoId) {
+  const std::vector found{poller_at("north"), poller_at("south"), scan(2, 200), scan(3, 100)};
+  EXPECT_EQ(survey(found).size(), 4);
+  const auto before = listed(version);
+  EXPECT_THAT(survey(found), IsEmpty());
+  EXPECT_EQ(listed(version), before);
+}
+
+TEST_F(BookTest, TheDuplicatesOfAnEarlierReleaseEnd) {
+  const Packed north = Packed::of(poller_at("north"));
+  book.apply({.put = {{north}, {Packed::of(poller_at("south"))}, {north}}}, ++version);
+  EXPECT_THAT(survey({poller_at("north"), poller_at("south")}),
+              ElementsAre("ended 3 no_longer_matches"));
+}
+
 // Opens so many beacons, of a mebibyte each.
 Update large_beacons(uint32_t count) {
   Update update;

@@ -24,8 +24,8 @@ using Lonely = std::set<std::pair<Key, uint64_t>>;  // Destinations, each with a
 // Puts each moving timer in the place of those of its fibres.
 void add_moving(ByHost<Addresses> candidates, const Terms& terms, std::vector<Beacon>& beacons) {
   std::map<std::pair<Key, Key>, size_t> places;
-  for (const Beacon& it : beacons)
-    places.emplace(std::pair(it.destination, it.port), places.size());
+  for (size_t i = 0; i < beacons.size(); ++i)
+    places.emplace(std::pair(beacons[i].destination, beacons[i].port), i);
   for (auto& [source, tracks] : candidates.values) {
     // The tracks of a listed one may have come twice.
     const auto endpoint = [](const Track& it) { return Endpoint{it.destination, it.port}; };

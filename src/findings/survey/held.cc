@@ -487,9 +487,9 @@ ByHost<Addresses> held_addresses(Team& team, const FibreReader& reader, const Bu
                                  const Book& book) {
   std::map<Endpoint, std::vector<Key>> listed;  // By source and port.
   for (const Packed& it : book.current()) {
-    if (!team.is_root() || it.kind != Kind::kBeacon || it.subject().port.high == 0) continue;
+    if (!team.is_root() || it.kind != Kind::kBeacon || !it.subject().is_moving()) continue;
     const Finding beacon = it.shortened().unpack();
-    listed[{beacon.src.front(), beacon.port.front()}] = beacon.dst;
+    std::ranges::copy(beacon.dst, std::back_inserter(listed[{beacon.src.front(), beacon.port.front()}]));
   }
   listed = team.agree(listed);
   std::vector<Key> sources;
