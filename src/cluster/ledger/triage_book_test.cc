@@ -28,7 +28,9 @@ Packed poller(const char* site) {
 
 class TriageBookTest : public testing::Test, public LoneLedger {
  protected:
-  void survey(findings::Update update) { apply(PackedSurvey{state.work.attempt, std::move(update)}); }
+  void survey(findings::Update update) {
+    apply(PackedSurvey{state.work.attempt, std::move(update)});
+  }
   findings::Subject key_of(uint64_t id) const {
     return case_key(state.findings.book->history().find(id)->finding);
   }

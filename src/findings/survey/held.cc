@@ -489,7 +489,8 @@ ByHost<Addresses> held_addresses(Team& team, const FibreReader& reader, const Bu
   for (const Packed& it : book.current()) {
     if (!team.is_root() || it.kind != Kind::kBeacon || !it.subject().is_moving()) continue;
     const Finding beacon = it.shortened().unpack();
-    std::ranges::copy(beacon.dst, std::back_inserter(listed[{beacon.src.front(), beacon.port.front()}]));
+    std::ranges::copy(beacon.dst,
+                      std::back_inserter(listed[{beacon.src.front(), beacon.port.front()}]));
   }
   listed = team.agree(listed);
   std::vector<Key> sources;
