@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from promises.nemesis import Cluster
 from support.sensor import Site
 from support.trial import StartCluster, run
 from support.upgrade import PREVIOUS
@@ -15,7 +16,10 @@ from support.upgrade import PREVIOUS
 FORMS = {
     "asa": "{time} fw %ASA-6-302013: Built outbound TCP connection {port} for outside:198.51.100.7/{port}"
     " (198.51.100.7/{port}) to inside:{host}/40000 ({host}/40000)",
-    "ufw": "{time} fw kernel: [UFW BLOCK] IN=eth0 OUT= SRC={host} DST=198.51.100.7 PROTO=TCP SPT=40000 DPT={port} SYN",
+    "pfsense": "{time} fw filterlog[9]: 5,,,1000000103,igb0,match,block,in,4,0x0,,64,{port},0,DF,6,tcp,60,{host},"
+    "198.51.100.7,40000,{port},0,S,{epoch},,64240,,mss;sackOK;TS;nop;wscale",
+    "ufw": "{time} fw kernel: [UFW BLOCK] IN=eth0 OUT= SRC={host} DST=198.51.100.7 PROTO=TCP SPT=40000 DPT={port}"
+    " WINDOW=1024 RES=0x00 SYN URGP=0",
     "cef": "CEF:0|Maker|Wall|1|100|deny|3|rt={epoch}000 src={host}"
     " dst=198.51.100.7 spt=40000 dpt={port} proto=TCP act=deny",
 }
@@ -52,6 +56,23 @@ def test_a_rotation_at_any_byte_and_a_missing_last_line_ending_lose_no_row(tmp_p
         cut = chance.randrange(len(second) // 3, 2 * len(second) // 3)
         write(tmp_path, {"fw-20260101.log": first, "fw-20260102.log": second[:cut], "fw-20260103.log": second[cut:]})
         assert ports_of(tmp_path) == Counter(range(1, 31)), cut
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_copies_of_a_growing_log_may_end_at_any_byte(cluster: Cluster, tmp_path: Path, form: str) -> None:
+    site, chance = Site(cluster, tmp_path), random.Random(form)
+    rows = [f"{it}\n" for it in lines(form, range(1, 61), site.host)]
+    for whole in 1, 2, 3, *range(5, 60, 7):
+        cut = chance.randrange(len(rows[whole]) // 2, len(rows[whole]))
+        site.ingest(site.write("fw.log", "".join(rows[:whole]) + rows[whole][:cut]))
+    site.ingest(site.write("fw.log", "".join(rows).rstrip()))
+    site.await_rows(range(1, 61))
+
+
+def test_a_header_is_carried_on_without_its_byte_order_mark(tmp_path: Path) -> None:
+    first, second = (f"192.0.2.1,192.0.2.2,{it},1767225600\n" for it in (1, 2))
+    write(tmp_path, {"flows.csv.1": f"\ufeffsrc,dst,port,ts\n{first}", "flows.csv": second})
+    assert ports_of(tmp_path) == {1: 1, 2: 1}
 
 
 def test_logs_that_are_named_by_address_are_of_different_devices(tmp_path: Path) -> None:

@@ -9,7 +9,8 @@ namespace tidecp::ingest {
 //
 // The line seems cut if its last field is more often the start of a longer value than a whole one,
 // in `before`, the lines above it. With `is_suspect` it must be shown to be whole instead. A field
-// that has no bearing on the row does not matter.
+// that has no bearing on the row does not matter. A firewall's message reads as a row without its
+// last fields, so it also seems cut if the like ones above it all have more.
 bool seems_cut(std::string_view line, std::string_view before, const parsers::Format& format,
                bool is_suspect);
 

@@ -291,7 +291,8 @@ Seams::End Seams::read_end(const Watched& file, const std::string& header) const
       end.rest += text.substr(0, whole);
       std::string_view last;
       for (std::string_view lines = end.rest; !lines.empty();) {
-        const std::string_view line = trimmed(lines.substr(0, lines.find(end.ending)));
+        const std::string_view line =
+            trimmed(without_mark(lines.substr(0, lines.find(end.ending))));
         lines.remove_prefix(std::min(lines.find(end.ending), lines.size() - 1) + 1);
         if (line.empty()) continue;
         last = line;
