@@ -378,7 +378,7 @@ TEST_F(SeriesTest, FlowsThatTheRosterHasNoRoomForAreUnsure) {
     write("a", kHeader);
     for (const int host : {1, 2})
       append("a", Rows{start, 299, "UDP,", host, "0.0.0.0", 17'000}.text());
-    EXPECT_EQ(send(), 34'000 + (start > 0 ? 34'000 - parsers::Handover::kMaxSize : 0));
+    EXPECT_EQ(send(), 34'000 + (start > 0 ? 34'000 - parsers::Limits().handed_over : 0));
   }
   EXPECT_EQ(cluster_.counted(), 0);
 }
@@ -446,7 +446,7 @@ TEST_F(SeriesTest, AConnectionThatIsIdleWhileAFollowerRunsIsStored) {
 // Returns how many count when two routers have seen `flows`, and how many are unsure.
 std::pair<size_t, size_t> read_with_room_for_400(int flows) {
   const parsers::Options options;
-  const auto past = std::make_shared<parsers::Past>(400);
+  const auto past = std::make_shared<parsers::Past>(parsers::Limits{400});
   past->keep_ended();
   parsers::Output output;
   for (const char* const router : {"::1", "::2"}) {

@@ -1,11 +1,6 @@
 #include "tools/kafka/carrier.h"
 
 namespace tidecp::kafka {
-namespace {
-
-Time now() { return std::chrono::steady_clock::now(); }
-
-}  // namespace
 
 Carrier::Carrier(const Run& run, const Cursor& start, Trail& trail, Upload& upload,
                  Stream::Complain complain, KeyCheck keys)
@@ -15,8 +10,7 @@ Carrier::Carrier(const Run& run, const Cursor& start, Trail& trail, Upload& uplo
       stream_(run.options, run.policy,
               start.bearings.has_flows ? std::optional(start) : std::nullopt, std::move(complain)),
       keys_(keys),
-      cursor_(start),
-      last_settled_(now()) {
+      cursor_(start) {
   if (!upload.stored()) upload.add({.cursor = start});
 }
 
@@ -36,11 +30,9 @@ void Carrier::read() {
     silence_ = 0s;
   };
   trail_.follow([&](const Message& first) { keys_.begin_fetch(first); }, take);
-  if (trail_.is_at_end()) stream_.pause();
-  if (!stream_.is_waiting() || !trail_.is_at_end()) {
-    last_settled_ = now();
-  } else if (silence_ >= run_.policy.quiet || now() > last_settled_ + run_.policy.longest_wait) {
-    stream_.stop_waiting();
+  if (trail_.is_at_end()) {
+    stream_.pause(std::chrono::steady_clock::now());
+    if (stream_.is_waiting() && silence_ >= run_.policy.quiet) stream_.stop_waiting();
   }
   pass_on();
 }

@@ -35,7 +35,6 @@ class Carrier {
   KeyCheck keys_;
   Cursor cursor_;          // The last that the upload got.
   Duration silence_ = 0s;  // Only the time in which the broker was asked counts.
-  Time last_settled_;
   bool has_ended_ = false;
 };
 

@@ -16,9 +16,8 @@ struct Policy {
   Duration request_patience = 20s;  // A request is then reported, and made again.
   Duration cursor_check = 3s;       // A quiet partition looks this often for a restore.
 
-  // At a partition's end, flows stop waiting for their opposites after this silence, or this long.
+  // At a partition's end, flows stop waiting for their opposites after this silence.
   Duration quiet = 2s;
-  Duration longest_wait = 30s;
 
   // After this long without a message, the topic may have been made anew.
   Duration doubtful_pause = 1s;

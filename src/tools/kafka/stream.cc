@@ -11,7 +11,8 @@ Stream::Stream(const parsers::Options& options, const Policy& policy, std::optio
       complain_(std::move(complain)),
       parser_(options),
       stored_(stored),
-      reader_(options, {.past = past_}) {}
+      past_(std::make_shared<parsers::Past>(options.limits)),
+      reader_(options, {.past = past_, .is_live = true}) {}
 
 void Stream::read(const Message& message, const Mark& mark) {
   if (!stretch_) begin(message);
@@ -80,8 +81,8 @@ void Stream::stop_waiting() {
   collect_flows();
 }
 
-void Stream::pause() {
-  reader_.connections().pause(/*is_quiet=*/false, output_.flows);
+void Stream::pause(Time now) {
+  reader_.connections().pause(now, output_.flows);
   collect_flows();
 }
 

@@ -48,8 +48,8 @@ class Stream {
   bool is_waiting() const { return reader_.settled() < rows_; }
   void stop_waiting();
 
-  // No message follows for now, so the unsure flows wait no longer.
-  void pause();
+  // No message follows for now, so flows wait only as long as their opposites may be on their way.
+  void pause(Time now);
 
   Progress progress() const { return progress_; }
 
@@ -87,7 +87,7 @@ class Stream {
   PayloadParser parser_;
   const std::optional<Cursor> stored_;
 
-  const std::shared_ptr<parsers::Past> past_ = std::make_shared<parsers::Past>();
+  const std::shared_ptr<parsers::Past> past_;
   parsers::Reader reader_;
   uint64_t rows_ = 0;
   std::optional<Stretch> stretch_;

@@ -224,6 +224,7 @@ void read_names(const Header& header, Columns& columns) {
     const std::string& name = header[*columns.index[kTs]];
     columns.ts_is_start = std::ranges::count(plain_list(kLoggingTimes), name) == 0 &&
                           (name != "ts" || columns.exporter->unit != Unit::kUnknown);
+    columns.ts_is_named_start = contains(name, "start") || contains(name, "first");
     columns.start_is_guessed = columns.exporter == &usual_names() && columns.index[kArrival];
     columns.ts_is_in_fine_units = std::ranges::any_of(
         plain_list(kFineTimeUnits), [&](const std::string& unit) { return name.ends_with(unit); });

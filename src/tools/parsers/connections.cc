@@ -16,13 +16,20 @@ constexpr uint64_t kSecondsOfUnknown = 120;
 // With no flags, a flow of so few packets may be one question or one answer.
 constexpr uint64_t kMaxAnswerPackets = 8;
 
+// In a live input, by the reader's own clock: how long an opposite may be on its way, the silence
+// that ends most doubts, and the wait that ends all.
+constexpr Duration kLiveWait = 2s;
+constexpr Duration kQuiet = 5s;
+constexpr Duration kLongestLiveWait = 30s;
+
 uint64_t session_of(uint64_t ends, uint32_t id) { return hash(Key{ends, id}); }
 
 // The earliest time at which the session of an update or an end may have begun. An unknown exporter
 // may give a duration beside the time of the event.
-int64_t earliest_beginning(const Sighting& event) {
+int64_t earliest_beginning(const Sighting& event, const Past& past) {
   const int64_t lasted = event.end - event.start;
-  if (lasted == 0 && !event.has_duration && !event.is_undirected) return event.start - kMaxSilence;
+  const bool is_dated = event.dates_session || (event.has_start && past.dates_sessions());
+  if (lasted == 0 && !is_dated && !event.is_undirected) return event.start - kMaxSilence;
   return event.start - kMaxSkew - (event.unit == Unit::kUnknown && !event.has_start ? lasted : 0);
 }
 
@@ -76,10 +83,8 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     const Sighting& record = *row.sighting;
     const Ends& ends = row.ends;
     key = ends.key;
-    const bool is_first = span_.is_empty();
-    span_.add(record, key);
-    if (is_first) begin_log();
-    past_->next_row(record, key);
+    take_time(record, key);
+    past_->next_row(record);
     if (record.unit != Unit::kUnknown || ends.rise > 0) past_->note_one_way();
     tally_.sampled += record.is_sampled;
     volley = volley_of(record, ends, flow);
@@ -96,6 +101,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
       past_->volleys().note_client(flow.cell);
     }
     if (doubt && flow.standing == Standing::kStandIn && volley != 0) doubt = Doubt::kVolley;
+    if (doubt == Doubt::kProbe) volley = past_->volleys().add_segment(record, flow.cell, past_->rows());
     if (doubt && flow.standing != Standing::kStandIn && record.names_observer) {
       note_start({key, record.start, record.observer, ends.src_is_first, flow.record}, record);
     }
@@ -112,13 +118,17 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     waiting.may_have_lasted = may_have_lasted;
     if (const std::optional<Sighting>& record = row.sighting) {
       const bool is_bare = record->flags == 0 && doubt != Doubt::kLoneEnd && doubt != Doubt::kProbe;
-      waiting.until = past_->now() + (is_bare || doubt == Doubt::kVolley ? kMaxSkew : kMaxCutGap);
+      waiting.until = past_->coverage().elapsed() + (is_bare || doubt == Doubt::kVolley ? kMaxSkew : kMaxCutGap);
+      waiting.start = record->start;
       waiting.volley = volley;
       waiting.id = record->id;
       waiting.src_port = record->src_port;
       waiting.is_report = record->is_report;
       waiting.is_tcp = record->protocol == kTcp;
-      waiting.may_lack_opposite = past_->may_lack(*record, record->end - kMaxSkew);
+      waiting.may_lack_opposite = past_->may_lack(record->end - kMaxSkew);
+      waiting.may_lack_open = past_->may_lack_open(*record);
+      waiting.may_lack_closed = past_->may_lack_closed(*record);
+      if (record->phase == Phase::kEnd && !record->is_report) waiting.began = earliest_beginning(*record, *past_);
     }
   }
   release(Urge::kNone, out);
@@ -131,9 +141,25 @@ void Connections::note_start(const Start& start, const Sighting& record) {
   starts_->push_back(start);
 }
 
-void Connections::pause(bool is_quiet, std::vector<Flow>& out) {
-  if (is_quiet) quiet_at_ = entries_;
+void Connections::add_idle(const Sighting& record) {
+  take_time(record, 0);
+  past_->note_idle(record);
+}
+
+void Connections::pause(Time now, std::vector<Flow>& out) {
+  paused_at_ = now;
+  if (pauses_.empty() || pauses_.back().entries < entries_) pauses_.push_back({now, entries_});
+  if (now >= pauses_.back().time + kQuiet) quiet_at_ = entries_;
   release(Urge::kPause, out);
+  while (!pauses_.empty() && (queue_.empty() || pauses_.front().entries < queue_.front().position)) {
+    pauses_.pop_front();
+  }
+}
+
+bool Connections::has_waited(const Waiting& waiting, Duration time) const {
+  if (pauses_.empty()) return false;
+  const auto next = std::ranges::lower_bound(pauses_, waiting.position, {}, &Pause::entries);
+  return next != pauses_.end() && paused_at_ >= next->time + time;
 }
 
 void Connections::finish(std::vector<Flow>& out) { release(Urge::kEnd, out); }
@@ -146,8 +172,11 @@ void Connections::drop_bare(std::vector<Flow>& out) {
   release(Urge::kNone, out);
 }
 
-void Connections::begin_log() {
-  if (!past_) past_ = std::make_shared<Past>();
+void Connections::take_time(const Sighting& record, uint64_t ends) {
+  const bool is_first = span_.is_empty();
+  span_.add(record, ends);
+  if (!is_first) return;
+  if (!past_) past_ = std::make_shared<Past>(setup_.limits);
   if (!past_->has_log()) {
     for (const Handover& handover : setup_.recall(span_)) past_->take_over(handover);
   }
@@ -215,6 +244,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
   const bool goes_on = is_same_way && !known->has_only_replies &&
                        (way == Way::kReply || !setup_.keeps_repeats) && continues(*known, record) &&
                        !is_second_copy(known, record, ends);
+  if (goes_on) past_->note_further(*known, record);
   if (goes_on && !(known->is_unsure && way != Way::kReply && shows_beginning(record, *known) &&
                    counted_late(record, ends) == Copy::kNo)) {
     go_on(*known, record);
@@ -291,14 +321,14 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
                                              (was_answered ? kMaxReportGap : kMaxAnswerTime));
   const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
   const Copy copy =
-      std::max(late_copy(has_reply ? nullptr : known, record, ends), counted_late(record, ends));
-  const bool is_copy =
-      copy == Copy::kYes || (record.phase == Phase::kBegin &&
-                             past_->has_ended(session_of(ends.key, record.id), record.start));
+      std::max({late_copy(has_reply ? nullptr : known, record, ends), counted_late(record, ends),
+                record.phase == Phase::kBegin
+                    ? past_->has_ended(session_of(ends.key, record.id), record.start)
+                    : Copy::kNo});
   Connection& connection = begin(record, ends);
   connection.unended = std::min(connection.unended + unended, UINT16_MAX);
   connection.was_answered = keeps_way && was_answered;
-  if (is_copy) {
+  if (copy == Copy::kYes) {
     ++tally_.repeats;
     return {};
   }
@@ -314,7 +344,7 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
     // ports.
     if (record.id != 0 || record.end > record.start) {
       past_->note_ended(
-          {session_of(ends.key, record.id), earliest_beginning(record), record.start + kMaxSkew});
+          {session_of(ends.key, record.id), earliest_beginning(record, *past_), record.start + kMaxSkew});
     }
     if (!past_->has_only_ends()) return Doubt::kLoneEnd;
   }
@@ -362,7 +392,7 @@ bool Connections::may_lack_forerunner(const Sighting& record, const Connection* 
   if (!end || setup_.keeps_repeats) return false;
   const bool follows_call =
       known != nullptr && !known->has_only_replies && known->start < record.start;
-  return past_->may_lack(record, follows_call ? std::max(*end, known->end() + kSecond) : *end);
+  return past_->may_lack(follows_call ? std::max(*end, known->end() + kSecond) : *end);
 }
 
 // For a record of a known connection.
@@ -375,7 +405,7 @@ bool Connections::shows_beginning(const Sighting& record, const Connection& know
 // Whether the record is a session's later event, whose beginning may be out of sight.
 bool Connections::is_lone_end(const Sighting& record) {
   if (record.phase <= Phase::kBegin || setup_.keeps_repeats ||
-      !past_->may_lack(record, earliest_beginning(record))) {
+      !past_->may_lack(earliest_beginning(record, *past_))) {
     return false;
   }
   if (!past_->has_begins() && !std::exchange(has_asked_, true)) {
@@ -407,9 +437,11 @@ bool Connections::overturns(Connection& opposite, const Sighting& record, const 
   if (!opposite.is_doubted) return false;
   opposite.is_doubted = false;
   const bool is_prompt = record.flags != 0 || std::abs(record.start - opposite.start) < kSecond;
-  const bool times_tell = record.start != opposite.start && ends.rise == 0 &&
+  const Waiting* const first = waiting_of(opposite);
+  const int64_t start = first != nullptr ? std::min(first->start, opposite.start) : opposite.earliest();
+  const bool times_tell = record.start != start && ends.rise == 0 &&
                           (ends.lean == 0 || (record.observer == opposite.observer && is_prompt));
-  const bool began_first = times_tell ? record.start < opposite.start : ends.lean < 0;
+  const bool began_first = times_tell ? record.start < start : ends.lean < 0;
   const bool is_request =
       record.way != Way::kReply && (ends.rise < 0 || record.way == Way::kRequest || began_first);
   if (ends.rise < 0) past_->count_paired();
@@ -566,14 +598,18 @@ uint64_t Connections::volley_of(const Sighting& record, const Ends& ends, const 
 }
 
 bool Connections::ends_in_quiet(const Waiting& waiting) const {
-  return waiting.doubt == Doubt::kProbe || waiting.doubt == Doubt::kLoneEnd ||
-         (waiting.doubt == Doubt::kVolley && !past_->volleys().is_rising(waiting.volley));
+  return waiting.doubt != Doubt::kExporter &&
+         (waiting.doubt != Doubt::kVolley || !past_->volleys().is_rising(waiting.volley));
 }
 
 bool Connections::has_verdict(const Waiting& waiting) const {
-  if (waiting.position <= quiet_at_ && ends_in_quiet(waiting)) return true;
+  if (waiting.doubt > Doubt::kBare && ((waiting.position <= quiet_at_ && ends_in_quiet(waiting)) ||
+                                       has_waited(waiting, kLongestLiveWait))) {
+    return true;
+  }
   switch (waiting.doubt) {
     case Doubt::kNone:
+    case Doubt::kProbed:
       return true;
     case Doubt::kBare:
       return entries_ >= kZeekSampleRows;
@@ -582,12 +618,12 @@ bool Connections::has_verdict(const Waiting& waiting) const {
     case Doubt::kProbe:
     case Doubt::kReserved:
     case Doubt::kToReserved:
-      if (past_->now() > waiting.until) return true;
+      if (past_->coverage().elapsed() > waiting.until) return true;
       [[fallthrough]];
     case Doubt::kLikePorts:
       return entries_ >= waiting.position + kTellingRows;
     case Doubt::kVolley:
-      return entries_ >= waiting.position + kLongWait || past_->now() > waiting.until ||
+      return entries_ >= waiting.position + kLongWait || past_->coverage().elapsed() > waiting.until ||
              waiting.is_taken_back;
     case Doubt::kExporter:
       return entries_ >= waiting.position + kLongWait ||
@@ -596,12 +632,12 @@ bool Connections::has_verdict(const Waiting& waiting) const {
   return true;
 }
 
-// Only a flow between like ports keeps its doubt.
+// Only a flow between like ports and a bare ACK keep a doubt.
 void Connections::give_verdict(Waiting& waiting) {
   const Doubt doubt = waiting.doubt;
   if (doubt == Doubt::kNone || doubt == Doubt::kLikePorts) return;
-  waiting.doubt = Doubt::kNone;
-  if (doubt == Doubt::kBare) return;
+  waiting.doubt = doubt == Doubt::kProbe ? Doubt::kProbed : Doubt::kNone;
+  if (doubt == Doubt::kBare || doubt == Doubt::kProbe) return;
   Connection* const connection = connection_of(waiting);
   if (connection != nullptr) connection->may_be_probe = false;
   if (doubt == Doubt::kLoneEnd && past_->has_begins()) {
@@ -636,15 +672,40 @@ void Connections::take_for_reply(Waiting& waiting) {
 }
 
 // To hold a million rows back doubles the cost of a log, so one that is in order is spared that.
-bool Connections::waits_on(const Waiting& waiting) const {
+bool Connections::waits_on(const Waiting& waiting, Urge urge) const {
+  const bool awaits_opposite = waiting.doubt != Doubt::kNone;
+  if (urge == Urge::kEnd ||
+      (urge == Urge::kPause && (!awaits_opposite || !setup_.is_live || has_waited(waiting, kLiveWait)))) {
+    return false;
+  }
   const uint64_t waited = entries_ - waiting.position;
   if (waiting.doubt != Doubt::kLikePorts) {
     return waited < kLongWait &&
-           (waiting.may_have_lasted || waiting.flow.standing != Standing::kCounts);
+           (awaits_opposite || waiting.may_have_lasted || waiting.flow.standing != Standing::kCounts);
   }
   const bool is_overdue = waited >= kLongWait && past_->has_close_pairs() &&
                           last_seconds_ > waiting.flow.seconds + kMaxAnswerTime / kSecond;
   return waited < setup_.most_waiting && !is_overdue;
+}
+
+void Connections::give_last_verdict(Waiting& waiting) {
+  Standing& standing = waiting.flow.standing;
+  // Its opposite may have counted in another log.
+  if (waiting.doubt == Doubt::kLikePorts && waiting.may_lack_opposite &&
+      (past_->has_pairs() || past_->may_scatter_pairs())) {
+    standing = Standing::kUnsure;
+  }
+  const bool may_be_forgotten =
+      waiting.doubt == Doubt::kProbed &&
+      (waiting.may_lack_open || (waiting.may_lack_closed && past_->has_last_acks()));
+  if (may_be_forgotten && !past_->volleys().settle(waiting.volley, waiting.row, false)) {
+    standing = Standing::kUnsure;
+  }
+  // In a log with its newest rows first, a session's beginning would lie below its end.
+  if (waiting.began != 0 && standing == Standing::kUnsure && !past_->is_scattered() &&
+      past_->coverage().has_descended_to(waiting.began)) {
+    standing = Standing::kCounts;
+  }
 }
 
 void Connections::release(Urge urge, std::vector<Flow>& out) {
@@ -660,12 +721,8 @@ void Connections::release(Urge urge, std::vector<Flow>& out) {
                                                                    : tally_.repeats);
       continue;
     }
-    if (urge == Urge::kNone && waits_on(waiting)) return;
-    // Its opposite may have counted in another log.
-    if (waiting.doubt == Doubt::kLikePorts && waiting.may_lack_opposite &&
-        (past_->has_pairs() || past_->may_scatter_pairs())) {
-      flow.standing = Standing::kUnsure;
-    }
+    if (waits_on(waiting, urge)) return;
+    give_last_verdict(waiting);
     give(flow, out);
   }
 }

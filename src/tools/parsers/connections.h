@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/types.h"
 #include "tools/parsers/counted_late.h"
 #include "tools/parsers/ends.h"
 #include "tools/parsers/format.h"
@@ -53,7 +54,9 @@ class Connections {
     std::function<std::shared_ptr<const CountedLate>(int64_t day)> counted_late;
 
     uint64_t most_waiting = kLongWait;  // In rows, for a flow whose direction is open.
+    bool is_live = false;  // Rows come as they are written, so a pause may part two that belong together.
     bool keeps_repeats = false;
+    Limits limits;
   };
 
   // `past` may be null.
@@ -63,11 +66,14 @@ class Connections {
   // Takes an entry and its flow, and appends the flows that wait no longer.
   void add(const Row& row, Flow flow, std::vector<Flow>& out);
 
-  // No row follows for now, so no flow waits on. With `is_quiet`, none has come for kMaxSkew.
-  void pause(bool is_quiet, std::vector<Flow>& out);
+  // For a row which says that its device had no flow.
+  void add_idle(const Sighting& record);
 
-  // Whether such a quiet would give the next verdict.
-  bool awaits_quiet() const { return judged_ < queue_.size() && ends_in_quiet(queue_[judged_]); }
+  // No row follows for now, so the flows that have waited long enough by this clock wait no longer.
+  void pause(Time now, std::vector<Flow>& out);
+
+  // Whether a later pause() may give flows, though no row comes.
+  bool awaits_time() const { return !queue_.empty() && queue_.front().doubt != Doubt::kBare; }
 
   // Appends the flows that still wait.
   void finish(std::vector<Flow>& out);
@@ -110,12 +116,13 @@ class Connections {
     kExporter,    // It is a reply if its unknown exporter logs any.
     kVolley,      // It is a reply unless the next rows show a scan from its port.
     kProbe,       // It is a keep-alive of an earlier connection if the server acknowledges it.
+    kProbed,  // It has had its verdict, but that answer may still come.
     kLoneEnd,     // Its beginning may be out of sight, if its firewall logs any.
   };
 
   enum class Urge : uint8_t {
     kNone,
-    kPause,  // No flow waits on.
+    kPause,  // No flow waits on, unless its opposite may be on its way.
     kEnd,    // Nor does one wait for its verdict.
   };
 
@@ -124,7 +131,9 @@ class Connections {
     uint64_t ends = 0;      // Its key in the past.
     uint64_t row = 0;       // As the past numbers it, if it has a record.
     uint64_t position = 0;  // Among this log's entries.
-    int64_t until = 0;      // By the past's clock, for the doubts that end with time.
+    int64_t start = 0;
+    int64_t began = 0;  // For an end, the earliest beginning of its session.
+    int64_t until = 0;      // In the feed's elapsed time, for the doubts that end with time.
     uint64_t volley = 0;    // As Volleys::add() gave it.
     uint32_t id = 0;
     uint16_t src_port = 0;
@@ -133,10 +142,18 @@ class Connections {
     bool is_report = false;
     bool may_lack_opposite = false;  // That may be out of sight.
     bool may_have_lasted = false;    // As in a Connection.
+    bool may_lack_open = false;  // These two are as in a Past.
+    bool may_lack_closed = false;
     bool is_taken_back = false;      // A later row stands for it.
   };
 
-  void begin_log();
+  // How many entries there were at a pause.
+  struct Pause {
+    Time time;
+    uint64_t entries = 0;
+  };
+
+  void take_time(const Sighting& record, uint64_t ends);
   void note_start(const Start& start, const Sighting& record);
   std::optional<Doubt> judge(Sighting record, Ends ends, Flow& flow);
   std::optional<Doubt> judge_reply(const Sighting& record, Ends ends, Flow& flow,
@@ -167,7 +184,9 @@ class Connections {
   bool has_verdict(const Waiting& waiting) const;
   void give_verdict(Waiting& waiting);
   void take_for_reply(Waiting& waiting);
-  bool waits_on(const Waiting& waiting) const;
+  bool waits_on(const Waiting& waiting, Urge urge) const;
+  void give_last_verdict(Waiting& waiting);
+  bool has_waited(const Waiting& waiting, Duration time) const;
   void release(Urge urge, std::vector<Flow>& out);
   void give(Flow flow, std::vector<Flow>& out);
 
@@ -181,7 +200,9 @@ class Connections {
   Span span_;
   uint32_t follows_ = 0;
   uint64_t entries_ = 0;
-  uint64_t quiet_at_ = 0;  // `entries_` at the last quiet pause().
+  std::deque<Pause> pauses_;  // The first after each row that waits.
+  Time paused_at_;
+  uint64_t quiet_at_ = 0;  // `entries_` at the last pause that followed a quiet.
   uint64_t last_seconds_ = 0;
   bool has_asked_ = false;  // For the beginnings of other logs.
   bool gave_reply_ = false;

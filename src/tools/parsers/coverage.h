@@ -1,66 +1,154 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <vector>
 
-#include "tools/parsers/span.h"
+#include "tools/parsers/sighting.h"
 
 namespace tidecp::parsers {
 
-// Observers share 64 groups. Group 0 has the records that name none.
-inline size_t group_of(const Sighting& record) {
-  return record.names_router ? 1 + record.router % 63 : 0;
-}
-
-// Knows since when a reader has seen every record of a feed. Only then does it mean something that
-// a record has no earlier one. A log that is missing or out of order, and a long silence in a busy
-// log, make it begin anew. See journal/unsure-rows.md.
+// Knows since when a reader has seen every record of a device. Only then does it mean something
+// that a record has no earlier one.
+//
+// Each device has its own clock and timeouts, so the times of two devices are never compared. What
+// they share is how much time their log has covered, which is the sum of its small steps. A device
+// has had a gap if its clock has moved much further than that, or if it was busy and fell silent.
+// See journal/a-clock-for-each-device.md.
 class Coverage {
  public:
-  // Logs of some observers that follow each other with no gap. A stored format.
+  static constexpr size_t kMaxDevices = 1 << 12;  // Any further ones share a clock.
+
+  // What a reader has had no room for.
+  enum class Loss : uint8_t { kRecords, kClosed, kOpen };
+
+  // Records of one device that follow each other with no gap. All times are of their ends.
   struct Stretch {
-    uint8_t group = 0;
-    int64_t since = 0;  // The end of its first record.
-    int64_t until = 0;  // A log goes on with it if its first record ends by this time.
+    int64_t first = 0;
+    int64_t since = 0;  // No record that ended later is missing.
+    int64_t last = 0;
+    int64_t reached = 0;  // It is later than `last` if the log went on while the device was idle.
+    int64_t seam = 0;     // The pause after its last log that cannot hide another.
   };
 
-  // For the stretches of earlier readers, before the first log.
-  void take_over(const Stretch& stretch);
-  std::vector<Stretch> stretches() const;
+  // What a later reader needs to know of a device. A stored format.
+  struct Device {
+    uint32_t id = 0;
+    uint32_t series = 0;  // It is equal for devices that share their logs.
+    int64_t longest_step = -1;  // Between its records, or -1 if too few have shown that.
+    std::array<std::optional<int64_t>, 3> lost;  // For each Loss, the latest end.
+    std::vector<Stretch> stretches;              // The one in use comes last.
+  };
+
+  // For the devices of earlier readers, before the first log.
+  void take_over(const Device& device);
+
+  std::vector<Device> devices() const;
+
+  // Whether the device has had a record here, or shares its logs with one that has.
+  bool is_own(uint32_t device) const;
 
   void begin_log();
-  void add(const Sighting& record, uint64_t ends);
+  void add(const Sighting& record);
 
-  // Some records that had ended by then are forgotten.
-  void lose_until(int64_t time) { lost_until_ = std::max(lost_until_, time); }
+  // It has forgotten some connections that had ended by then, by some device's clock.
+  void lose(Loss loss, int64_t until);
 
-  // Whether a record of this one's observer that ended at that time may be out of sight.
-  bool may_lack(const Sighting& record, int64_t time) const {
-    return time <= std::max({groups_[group_of(record)].since, silence_.until, lost_until_});
+  // For the device of the last record: whether a record that ended then may be out of sight, whether
+  // a connection that ended then may be forgotten, and the time that the device has reached.
+  bool may_lack(int64_t time) const { return time <= since_ || has_lost(Loss::kRecords, time); }
+  bool has_lost(Loss loss, int64_t time) const { return time <= lost_[static_cast<size_t>(loss)]; }
+  int64_t reached() const { return reached_; }
+
+  // Nothing for a device that is not its own, or whose last record may have a wrong time.
+  std::optional<int64_t> time_of(uint32_t device) const;
+
+  // The time that the logs have covered. It never falls, and no clock's error adds to it.
+  int64_t elapsed() const { return elapsed_; }
+
+  // Whether the log in hand has its newest rows first, and has shown all from `time` up to its top.
+  bool has_descended_to(int64_t time) const {
+    return log_.descent.is_unbroken && log_.earliest + kWindow < std::min(time, log_.first);
   }
 
  private:
-  struct Silence {
-    int64_t until = INT64_MIN;
-    int64_t earlier_until = INT64_MIN;  // That of the silence before.
-    bool is_new = false;                // Only one record has followed it.
+  // How far apart some records usually are.
+  struct Pace {
+    uint64_t records = 0;
+    int64_t lasted = 0;
+    int64_t longest_step = 0;
+
+    void add(int64_t step);
+    bool is_steady() const;
+    bool is_silence(int64_t step) const { return is_steady() && step > kWindow + 2 * longest_step; }
   };
 
-  int64_t longest_seam() const;
-  void note_step(const Sighting& record);
+  struct Track : Stretch {
+    uint64_t last_row = 0;
+    uint64_t gap_row = 0;  // These two say when a gap began it, if one did.
+    int64_t gap_elapsed = 0;
+    bool is_at_seam = false;  // The log in hand has not yet gone on with it.
+  };
 
-  std::array<Stretch, 64> groups_;  // Up to the log before the one in hand, but for `since`.
-  int64_t lost_until_ = INT64_MIN;
+  // A device's records may leave a stretch and come back: some have a wrong time, the rows of two
+  // routers may name neither, and logs come out of order.
+  struct Clock {
+    std::vector<Track> tracks;  // In order of `first`.
+    size_t current = 0;
+    int64_t elapsed = 0;  // When the current track's `reached` was brought up to date.
+    Pace pace;
+    int64_t last_silence = 0;
+    std::array<std::optional<int64_t>, 3> lost;
+    uint32_t series = 0;
+    bool is_in_log = false;  // It has had a record in the log in hand, or shares its logs.
+    bool is_own = false;     // The same for any log of this reader.
+    bool is_interface = false;  // Its records go to the log's own clock.
+  };
 
-  // These are of the log in hand.
-  Span span_;
-  uint64_t log_groups_ = 0;
-  uint64_t records_ = 0;
-  Sighting last_;
-  int64_t longest_step_ = 0;  // From the end of one record to that of the next.
-  bool has_lasted_ = false;   // Its records are of more than one window.
-  Silence silence_;
+  struct Log {
+    uint64_t first_row = 0;
+    int64_t first_elapsed = 0;
+    int64_t last_gap = 0;  // This is a value of `elapsed_`, and the next four are ends.
+    int64_t first = 0;
+    int64_t earliest = 0;
+    int64_t latest = 0;
+    int64_t previous = 0;
+    int64_t last_length = 0;
+    uint32_t series = 0;
+    Pace pace;
+    bool goes_on = false;  // From the log before it.
+    Clock clock;           // For exporters with windows, whose devices are interfaces.
+    std::optional<Stretch> before;  // The latest stretch of those interfaces.
+
+    struct Descent {
+      Pace pace;
+      bool is_unbroken = true;
+    } descent;
+  };
+
+  Clock& clock_of(const Sighting& record);
+  void join_series(Clock& clock);
+  void note_descent(int64_t end);
+  Track& track_of(Clock& clock, const Sighting& record);
+  Track& go_on(Clock& clock, size_t index, int64_t end);
+  Track& begin_track(Clock& clock, int64_t end, int64_t since);
+  void catch_up(Clock& clock) const;
+  Clock at_end_of_log(Clock clock) const;
+  void forget_idle_devices();
+
+  absl::flat_hash_map<uint32_t, Clock> clocks_;
+  Log log_;
+  uint64_t rows_ = 0;
+  int64_t elapsed_ = 0;
+  std::array<std::optional<int64_t>, 3> lost_by_any_;
+
+  // These are for the last record.
+  int64_t since_ = INT64_MAX;
+  int64_t reached_ = 0;
+  std::array<int64_t, 3> lost_{};
 };
 
 }  // namespace tidecp::parsers

@@ -30,7 +30,7 @@ constexpr Exporter kUsual = {
     .zone = "tz",
     .fragment = "fragment_offset frag_offset ip.frag_offset ip_fragment_offset",
     .duration =
-        "td duration dur elapsed elapsed_time duration_s duration_sec duration_secs "
+        "td duration dur elapsed elapsed_time elapsed_time_sec duration_s duration_sec duration_secs "
         "duration_seconds duration_ms duration_msec duration_millis dur_ms elapsed_ms duration_us "
         "duration_ns",
     .packets = "ipkt in_packets in_pkts packets pkts",
@@ -97,6 +97,7 @@ constexpr Exporter kExporters[] = {
      .kind = "log-status",
      .router = "tgw-attachment-id",
      .empty_kinds = "NODATA SKIPDATA",
+     .idle_kinds = "NODATA",
      .only_ip_protocols = true,
      .has_windows = true},
 
@@ -114,6 +115,7 @@ constexpr Exporter kExporters[] = {
      .router = "interface-id",
      .observer = "instance-id",
      .empty_kinds = "NODATA SKIPDATA",
+     .idle_kinds = "NODATA",
      .only_ip_protocols = true,
      .ack_marks_reply = true,
      .has_windows = true},

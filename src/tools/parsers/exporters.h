@@ -93,6 +93,7 @@ struct Exporter {
   // Values, which match whatever their case.
   std::string_view flow_kinds;      // Those of `kind` that mark a flow. If empty, all do.
   std::string_view empty_kinds;     // Those of `kind` that mark a time with no flow.
+  std::string_view idle_kinds;      // Those of them that say that there was none.
   std::string_view interim_values;  // Those of `interim` that mark a record.
   std::string_view begin_values;    // Those of `event` that open a connection, besides the usual.
   std::string_view end_values;      // Those that close one.

@@ -225,6 +225,10 @@ void read_observer(const Row& row, const Fields& fields, const Exporter& exporte
     record.router = checksum(fields[kDirection], record.router);
   }
   record.observer = record.router;
+  const std::string_view device = record.names_router     ? fields[kRouter]
+                                  : record.names_observer ? fields[kObserver]
+                                                          : fields[kExporter];
+  if (!is_unset(device)) record.device = checksum(device);
   if (!record.names_router && record.names_observer) record.observer += checksum(fields[kObserver]);
   const bool rises = std::pair(row.cell[flows::kSrc].low, uint64_t{record.src_port}) <
                      std::pair(row.cell[flows::kDst].low, row.cell[flows::kPort].low);
@@ -264,6 +268,7 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
     protocol = fields[kUdpPort].empty() ? columns.protocol : kUdp;
   }
   const bool is_said_open = protocol == kTcp && is_among(fields[kEndReason], exporter.open_values);
+  const bool has_start = columns.ts_is_start && !(columns.start_is_guessed && fields[kArrival].empty());
   Sighting record{
       .start = static_cast<int64_t>(row.seconds) * kSecond + microseconds_of(fields[kTs]),
       .packets = whole_number(fields[kPackets]),
@@ -274,8 +279,9 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
       .phase = phase_of(fields, exporter),
       .is_sampled = exporter.is_sampled || whole_number(fields[kSamplingRate]) > 1 ||
                     is_among(fields[kSampled], "1 true SFLOW_5"),
-      .has_start = columns.ts_is_start && !(columns.start_is_guessed && fields[kArrival].empty()),
-      .has_duration = exporter.unit == Unit::kSession && !fields[kDuration].empty(),
+      .has_start = has_start,
+      .dates_session = (exporter.unit == Unit::kSession && !fields[kDuration].empty()) ||
+                      (exporter.unit != Unit::kFlow && columns.ts_is_named_start && has_start),
       .has_both_ways = exporter.unit == Unit::kSession || !is_unset(fields[kReplyPackets]),
       .is_said_open = is_said_open,
       .has_windows = exporter.has_windows,
@@ -303,6 +309,21 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
   // A firewall names first the end that began a connection.
   const bool is_event = record.phase != Phase::kNone && exporter.unit != Unit::kUnknown;
   if (is_event && !is_event_of_one_direction(fields, exporter, record)) record.way = Way::kRequest;
+  return record;
+}
+
+// For a row which says that its device had no flow, and so that no record is missing.
+std::optional<Sighting> idle_sighting(const Fields& fields, DecimalMark mark, const Columns& columns,
+                                      const Options& options) {
+  const Exporter& exporter = *columns.exporter;
+  if (!is_among(fields[kKind], exporter.idle_kinds)) return {};
+  const int64_t start = time_of(fields, kTs, mark, columns, options);
+  if (start == 0) return {};
+  Sighting record{.start = start,
+                  .end = std::max(start, time_of(fields, kEnd, mark, columns, options)),
+                  .unit = options.one_way == false ? Unit::kSession : exporter.unit,
+                  .has_windows = exporter.has_windows};
+  read_observer({}, fields, exporter, record);
   return record;
 }
 
@@ -435,6 +456,7 @@ Row parse_flow(const Fields& fields, DecimalMark mark, const Columns& columns,
   }
   const bool is_report = row.kind == Kind::kRepeat;
   if (is_report) row.kind = Kind::kEntry;
+  if (row.kind == Kind::kZero) row.sighting = idle_sighting(fields, mark, columns, options);
   if (row.kind != Kind::kEntry) return row;
   auto protocol = protocol_with_ports(fields, columns);
   if (!protocol && !is_word(fields[kProto])) {

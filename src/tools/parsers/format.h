@@ -8,6 +8,7 @@
 #include "tensor/columns/values.h"
 #include "tools/parsers/columns.h"
 #include "tools/parsers/ends.h"
+#include "tools/parsers/limits.h"
 #include "tools/parsers/sighting.h"
 #include "tools/parsers/site_map.h"
 
@@ -38,6 +39,8 @@ struct Options {
 
   std::shared_ptr<const SiteMap> site_map;  // If set, each flow gets its exporter's site.
 
+  Limits limits;
+
   // Those of a flow's cell.
   int modes() const { return site_map ? kSiteMode + 1 : schema.modes(); }
 };
@@ -66,7 +69,8 @@ struct Row {
   std::array<Key, kMaxModes> cell;
   double count = 1;
   uint64_t seconds = 0;              // A flow's time before it is binned.
-  std::optional<Sighting> sighting;  // If other rows may be of the same connection.
+  std::optional<Sighting> sighting;  // If other rows may be of the same connection. For kZero,
+// it says that a device had no flow at some time.
   Ends ends;                         // Those of the sighting.
   std::string_view text;             // Its part of the line, if it is one of several.
   std::vector<Row> rows;             // Those of a line that has several.

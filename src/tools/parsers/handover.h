@@ -6,11 +6,14 @@
 
 namespace tidecp::parsers {
 
+// Cursors keep their routers as bits of 64 groups. Group 0 has the records that name none.
+inline size_t group_of(const Sighting& record) {
+  return record.names_router ? 1 + record.router % 63 : 0;
+}
+
 // What the reader of one log leaves to the reader of the next, in another run. Without it, that one
 // stores more rows as unsure, and loses none. A stored format.
 struct Handover {
-  static constexpr size_t kMaxSize = 1 << 15;  // Of each list.
-
   // Connections that may have another record, by their ends. They are stored in order of start.
   struct Open {
     std::vector<std::pair<uint64_t, Connection>> all;
@@ -22,14 +25,12 @@ struct Handover {
   // A session that counted at its end, since no log had shown a beginning. An earlier log may yet.
   struct Ended {
     uint64_t session = 0;
-    int64_t from = 0;  // It began between these two.
+    int64_t from = 0;  // It began between these two. Session 0 stands for any that had no room.
     int64_t until = 0;
   };
 
   // The flows that the run has stored, if their rows name an observer.
   struct Starts {
-    static constexpr size_t kMaxSize = 1 << 12;
-
     struct Entry {
       uint64_t ends = 0;
       int64_t time = 0;
@@ -46,12 +47,22 @@ struct Handover {
     std::optional<Period> unlisted;  // When the first records of the others ended.
   };
 
+  // Release 0.8.0 wrote these in place of `devices`. They are not used.
+  struct OldStretch {
+    uint8_t group = 0;
+    int64_t since = 0;
+    int64_t until = 0;
+  };
+
   Starts starts;  // It comes first, so its pages stay as they are while a log grows.
   bool has_begins = false;
   uint32_t last_log = 0;                     // As Span::name() gives it.
-  std::vector<Coverage::Stretch> stretches;  // None if `open` lacks some that need them.
+  std::vector<OldStretch> old_stretches;
   Open open;
   std::vector<Ended> ended;
+  wire::Added<std::vector<Coverage::Device>> devices;
+  wire::Added<std::optional<int64_t>> last_ack_lag;  // These two are as in a Past.
+  wire::Added<bool> dates_sessions;
 };
 
 // What a cursor says of its feed. Its stored form has the further fields of release 0.7.0, which

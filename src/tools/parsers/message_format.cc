@@ -13,6 +13,14 @@ namespace {
 
 constexpr size_t kMaxShapes = 1 << 12;
 
+// Empty if the message follows the time at once. An ASA ends its name with a colon.
+std::string_view host_of(const SyslogLine& syslog) {
+  std::string_view words = syslog.rest;
+  std::string_view host = syslog.time.empty() ? "" : take_word(words);
+  if (host.ends_with(':') && !is_address(host)) host.remove_suffix(1);
+  return host.find_first_of("%=|,{[") == host.npos ? host : "";
+}
+
 class MessageFormat final : public Format {
  public:
   MessageFormat(const Options& options, std::optional<LogDate> date)
@@ -33,8 +41,7 @@ class MessageFormat final : public Format {
       if (row.kind != Row::Kind::kBroken || names_two_hosts(line)) return row;
     } else if (message_.split(syslog.rest, !syslog.time.empty())) {
       if (!syslog.time.empty()) message_.add("syslog.time", syslog.time);
-      std::string_view words = syslog.rest;
-      return parse_message(syslog.time.empty() ? "" : take_word(words));
+      return parse_message(host_of(syslog));
     }
     // Other programs write to the same files.
     if (!syslog.time.empty() && !names_two_hosts(line)) return {.kind = Row::Kind::kOther};

@@ -5,7 +5,7 @@
 namespace tidecp::parsers {
 
 void OtherRuns::note_own(const Start& start, int64_t end) {
-  if (own_.first.size() < Handover::Starts::kMaxSize) {
+  if (own_.first.size() < most_listed_) {
     own_.first.push_back({start.ends, start.time, start.observer, start.client_is_first});
     return;
   }

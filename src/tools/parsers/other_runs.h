@@ -11,6 +11,8 @@ namespace tidecp::parsers {
 // journal/bugs/copies_in_separate_runs_count_twice.md.
 class OtherRuns {
  public:
+  explicit OtherRuns(size_t most_listed) : most_listed_(most_listed) {}
+
   // For each flow of this run that is stored, and names its observer.
   void note_own(const Start& start, int64_t end);
   const Handover::Starts& own() const { return own_; }
@@ -19,6 +21,7 @@ class OtherRuns {
   Copy copy_of(const Start& start, const Sighting& record);
 
  private:
+  size_t most_listed_;
   Handover::Starts own_;
   Departed others_{SIZE_MAX};
   std::vector<Handover::Starts::Period> unlisted_;

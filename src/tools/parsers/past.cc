@@ -1,6 +1,7 @@
 #include "tools/parsers/past.h"
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "base/key.h"
@@ -9,9 +10,7 @@
 namespace tidecp::parsers {
 namespace {
 
-// A connection that has ended may still have a record: a second firewall's end, or a last packet,
-// which waits for its exporter's idle timeout.
-constexpr int64_t kFlowAfterlife = 330 * kSecond;
+using Loss = Coverage::Loss;
 
 // Whether another record of the connection is due, perhaps only in half an hour.
 bool is_open(const Connection& connection) {
@@ -26,6 +25,28 @@ bool is_cut_blindly(const Connection& connection) {
   return connection.was_cut && !connection.had_flags && connection.phase == Phase::kNone;
 }
 
+// What a later record shows if the connection is forgotten.
+std::optional<Loss> loss_of(const Connection& connection) {
+  if (!connection.is_tcp || !connection.had_flags) return {};
+  if (connection.is_closed()) return Loss::kClosed;
+  return is_open(connection) ? std::optional(Loss::kOpen) : std::nullopt;
+}
+
+// The latest end among forgotten connections, for each Loss.
+struct Losses : std::array<std::optional<int64_t>, 3> {
+  void add(std::optional<Loss> loss, const Connection& connection) {
+    if (!loss) return;
+    std::optional<int64_t>& latest = at(static_cast<size_t>(*loss));
+    latest = std::max(latest, std::optional(connection.end()));
+  }
+
+  void tell(Coverage& coverage) const {
+    for (size_t loss = 0; loss < size(); ++loss) {
+      if (const std::optional<int64_t> end = at(loss)) coverage.lose(static_cast<Loss>(loss), *end);
+    }
+  }
+};
+
 uint64_t aside_key(uint64_t ends, bool client_is_first, int64_t start) {
   return hash(Key{ends, static_cast<uint64_t>(start / kMaxSkew)}, client_is_first);
 }
@@ -35,16 +56,22 @@ uint64_t aside_key(uint64_t ends, bool client_is_first, int64_t start) {
 void Past::take_over(const Handover& handover) {
   has_begins_ |= handover.has_begins;
   if (handover.last_log != 0) last_log_ = handover.last_log;
-  for (const Coverage::Stretch& stretch : handover.stretches) coverage_.take_over(stretch);
+  dates_sessions_ |= handover.dates_sessions.value;
+  last_ack_lag_ = std::max(last_ack_lag_, handover.last_ack_lag.value);
   for (const auto& [ends, connection] : handover.open.all) merge(ends, connection);
+  Loan& loan = loans_.emplace_back(rows_);
+  for (const Coverage::Device& device : handover.devices.value) {
+    coverage_.take_over(device);
+    loan.devices.push_back(device.id);
+  }
   for (const Handover::Ended& ended : handover.ended) note_ended(ended);
   other_runs_.take_over(handover.starts);
 }
 
 // A record that is far shorter than the longest has ended by itself. A filter that logs no ends
 // leaves all its connections open.
-Past::Need Past::need_of(const Connection& it) const {
-  const int64_t silent = now_ - it.end();
+Past::Need Past::need_of(const Connection& it, int64_t now) const {
+  const int64_t silent = now - it.end();
   const bool was_cut_fully = it.cut_gap * kSecond == kMaxCutGap ||
                              2 * (it.end() - it.start) >= std::min(longest_cut_, 60 * kSecond);
   if (it.cut_gap > 0 && is_cut_blindly(it) && was_cut_fully &&
@@ -56,30 +83,67 @@ Past::Need Past::need_of(const Connection& it) const {
   const bool is_due = is_open(it) && !is_begun &&
                       silent <= (it.is_tcp || it.has_reports ? kMaxSilence : kMaxReportGap);
   if (is_due) return Need::kOpen;
-  return silent <= kMaxAnswerTime ? Need::kRecent : Need::kNone;
+  const int64_t lag = loss_of(it) == Loss::kClosed ? last_ack_lag_.value_or(0) : 0;
+  return silent <= kMaxAnswerTime + lag ? Need::kRecent : Need::kNone;
 }
 
-Handover Past::hand_over() const {
+// Such a handover stays in the cluster, so what it has brought is not handed on.
+bool Past::is_foreign(const Loan& loan) const {
+  return !loan.devices.empty() &&
+         std::ranges::none_of(loan.devices, std::bind_front(&Coverage::is_own, &coverage_));
+}
+
+Handover Past::hand_over(const Span& log) const {
+  std::vector<bool> are_foreign;
+  absl::flat_hash_set<uint32_t> inherited;
+  for (const Loan& loan : loans_) {
+    are_foreign.push_back(is_foreign(loan));
+    if (!are_foreign.back()) inherited.insert(loan.devices.begin(), loan.devices.end());
+  }
+  const int64_t usual_now = log.surely_reached();
+  absl::flat_hash_map<uint16_t, int64_t> nows;
+  for (const auto& [observer, device] : devices_) {
+    nows[observer] = coverage_.time_of(device).value_or(usual_now);
+  }
+
+  Losses losses;
   std::array<std::vector<std::pair<uint64_t, Connection>>, 3> lists;  // By need.
-  for (const auto& [ends, connection] : connections_) {
-    const Need need = need_of(connection);
-    if (need != Need::kNone) lists[static_cast<size_t>(need)].emplace_back(ends, connection);
+  for (const auto& [ends, it] : connections_) {
+    const auto loan = std::ranges::lower_bound(loans_, uint64_t{it.row}, {}, &Loan::last_row);
+    if (loan != loans_.end() && are_foreign[loan - loans_.begin()]) continue;
+    const auto now = nows.find(it.observer);
+    const Need need = need_of(it, now != nows.end() ? now->second : usual_now);
+    if (need != Need::kNone) {
+      lists[static_cast<size_t>(need)].emplace_back(ends, it);
+    } else if (it.unended > 0 || it.phase == Phase::kBegin) {
+      losses.add(Loss::kRecords, it);
+    } else if (loss_of(it) == Loss::kClosed) {
+      losses.add(Loss::kClosed, it);
+    }
   }
-  Handover handover{.starts = other_runs_.own(), .has_begins = has_begins_, .last_log = last_log_};
-  if (lists.front().size() <= Handover::kMaxSize &&
-      (has_ends_ || !has_begins_ || records_ <= kTellingRows)) {
-    handover.stretches = coverage_.stretches();
-  }
+  Handover handover{.starts = other_runs_.own(),
+                    .has_begins = has_begins_,
+                    .last_log = last_log_,
+                    .last_ack_lag = {last_ack_lag_}, .dates_sessions = {dates_sessions_}};
   for (auto& list : lists) {
-    const size_t most = &list == &lists.back() ? kTellingRows : Handover::kMaxSize;
-    const auto end =
-        list.begin() + static_cast<ptrdiff_t>(std::min(
-                           {list.size(), most, Handover::kMaxSize - handover.open.all.size()}));
+    const size_t most = &list == &lists.back() && !has_last_acks() ? kTellingRows : list.size();
+    const size_t room = limits_.handed_over - handover.open.all.size();
+    const auto end = list.begin() + static_cast<ptrdiff_t>(std::min({list.size(), most, room}));
     std::ranges::nth_element(list, end, std::greater(), [](const auto& it) {
       return std::pair(it.second.end(), uint64_t{it.second.row});
     });
     handover.open.all.insert(handover.open.all.end(), list.begin(), end);
+    for (const auto& [ends, it] : std::ranges::subrange(end, list.end())) {
+      if (&list == &lists.front()) losses.add(Loss::kRecords, it);
+      losses.add(loss_of(it), it);
+    }
   }
+  Coverage coverage = coverage_;
+  losses.tell(coverage);
+  handover.devices.value = coverage.devices();
+  std::erase_if(handover.devices.value, [&](const Coverage::Device& it) {
+    return !coverage_.is_own(it.id) && !inherited.contains(it.id);
+  });
   for (const auto& [session, ended] : ended_) handover.ended.push_back(ended);
   std::ranges::sort(handover.ended, {}, &Handover::Ended::session);
   return handover;
@@ -92,24 +156,43 @@ uint32_t Past::begin_log(uint32_t name, const Sighting& first) {
   return std::exchange(last_log_, name);
 }
 
-void Past::next_row(const Sighting& record, uint64_t ends) {
+void Past::next_row(const Sighting& record) {
   ++rows_;
   ++records_;
-  now_ = record.end;
-  groups_ |= uint64_t{1} << group_of(record);
+  devices_[record.observer] = record.device;
   has_begins_ |= record.phase == Phase::kBegin;
   has_ends_ |= record.phase == Phase::kEnd;
+  dates_sessions_ |= record.phase == Phase::kEnd && record.has_start && record.end > record.start;
   has_both_ways_ |= record.shows_both_ways;
-  coverage_.add(record, ends);
+  note_idle(record);
+}
+
+void Past::note_idle(const Sighting& record) {
+  groups_ |= uint64_t{1} << group_of(record);
+  coverage_.add(record);
+}
+
+void Past::note_further(const Connection& connection, const Sighting& record) {
+  const int64_t lag = coverage_.reached() - record.end;
+  if (connection.is_closed() && midway_of(record) == Midway::kPerhaps) {
+    last_ack_lag_ = std::clamp(lag, last_ack_lag_.value_or(0), kFlowAfterlife);
+  }
+  dates_sessions_ |= connection.phase == Phase::kBegin && record.phase == Phase::kEnd &&
+                     record.start == connection.start && lag > kMaxSkew;
 }
 
 void Past::note_ended(const Handover::Ended& ended) {
-  if (ended_.size() < Handover::kMaxSize) ended_.emplace(ended.session, ended);
+  const uint64_t session = ended_.size() < limits_.handed_over ? ended.session : 0;
+  Handover::Ended& kept = ended_.try_emplace(session, session, ended.from, ended.until).first->second;
+  if (session == 0) kept = {0, std::min(kept.from, ended.from), std::max(kept.until, ended.until)};
 }
 
-bool Past::has_ended(uint64_t session, int64_t start) const {
-  const auto found = ended_.find(session);
-  return found != ended_.end() && found->second.from <= start && start <= found->second.until;
+Copy Past::has_ended(uint64_t session, int64_t start) const {
+  const auto covers = [&](uint64_t key) {
+    const auto found = ended_.find(key);
+    return found != ended_.end() && found->second.from <= start && start <= found->second.until;
+  };
+  return covers(session) ? Copy::kYes : covers(0) ? Copy::kPerhaps : Copy::kNo;
 }
 
 void Past::note(Connection& connection, const Sighting& record) {
@@ -151,7 +234,7 @@ void Past::absorb(const Past& other) {
   for (const auto& [ends, connection] : other.connections_) {
     if (is_open(connection) || connections_.contains(ends)) merge(ends, connection);
   }
-  for (const Coverage::Stretch& stretch : other.coverage_.stretches()) coverage_.take_over(stretch);
+  for (const Coverage::Device& device : other.coverage_.devices()) coverage_.take_over(device);
   has_begins_ |= other.has_begins_;
 }
 
@@ -180,27 +263,34 @@ void Past::forget_oldest(int64_t now) {
   }
   std::array<uint64_t, 2> oldest_kept{};
   for (const bool open : {false, true}) {
-    const size_t most = max_connections_ * 3 / 4;
+    const size_t most = limits_.connections * 3 / 4;
     const size_t spare = keeps_ended_ ? most - std::min(most, rows[1].size()) : 0;
-    const size_t share = open ? most : std::max(max_connections_ / 20 + 1, spare);
+    const size_t share = open ? most : std::max(limits_.connections / 20 + 1, spare);
     if (rows[open].size() <= share) continue;
     const auto oldest = rows[open].end() - static_cast<ptrdiff_t>(share);
     std::ranges::nth_element(rows[open], oldest);
     oldest_kept[open] = *oldest;
   }
+  // Another router's copy comes in the next file, or after its own idle timeout.
+  const int64_t earliest_copy = (keeps_ended_ ? log_first_ : now) - kFlowAfterlife;
+  const bool may_have_copies = keeps_ended_ || devices_.size() > 1;
+  departed_.forget_until(std::min(earliest_copy, std::exchange(earliest_copy_, earliest_copy)));
+  Losses losses;
   absl::erase_if(connections_, [&](const auto& it) {
     const Connection& connection = it.second;
     if (connection.row >= oldest_kept[is_open(connection)]) return false;
-    if (keeps_ended_ && connection.end() + kFlowAfterlife > log_first_) {
+    if (may_have_copies && connection.end() > earliest_copy) {
       for (const int64_t start : {connection.earliest(), connection.start}) {
         departed_.add({it.first, start, connection.observer, connection.client_is_first},
                       connection.end());
       }
     }
-    if (is_open(connection)) coverage_.lose_until(std::min(connection.end(), now));
+    if (is_open(connection)) losses.add(Loss::kRecords, connection);
+    losses.add(loss_of(connection), connection);
     return true;
   });
-  room_ = std::max(max_connections_ / 4, connections_.size() * 5 / 4);
+  losses.tell(coverage_);
+  room_ = std::max(limits_.connections / 4, connections_.size() * 5 / 4);
 }
 
 }  // namespace tidecp::parsers

@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "tools/parsers/limits.h"
 #include "tools/parsers/other_runs.h"
+#include "tools/parsers/span.h"
 #include "tools/parsers/volleys.h"
 
 namespace tidecp::parsers {
@@ -12,18 +14,18 @@ namespace tidecp::parsers {
 // records alone, so two readings of the same bytes agree. One thread at a time.
 class Past {
  public:
-  static constexpr size_t kMaxConnections = 3'000'000;
-
-  explicit Past(size_t max_connections = kMaxConnections)
-      : max_connections_(max_connections),
-        room_(max_connections / 4),
-        departed_(4 * max_connections) {}
+  explicit Past(Limits limits = {})
+      : limits_(limits),
+        room_(limits.connections / 4),
+        departed_(4 * limits.connections),
+        other_runs_(limits.first_starts) {}
 
   // Either tells of the rows before its first one.
   void take_over(const Handover& handover);
   void follow(const Prelude& prelude) { has_begins_ |= prelude.has_begins; }
 
-  Handover hand_over() const;
+  // `log` is the span of the log in hand.
+  Handover hand_over(const Span& log) const;
   Prelude prelude() const { return {groups_, has_begins_}; }
 
   // Says that other readers get some of the feed's rows, as with the partitions of a topic that
@@ -40,14 +42,36 @@ class Past {
   bool has_log() const { return groups_ != 0; }
 
   // Numbers the rows, from 1 and across logs.
-  void next_row(const Sighting& record, uint64_t ends);
+  void next_row(const Sighting& record);
   uint64_t rows() const { return rows_; }
-  int64_t now() const { return now_; }
 
-  // As for a Coverage.
-  bool may_lack(const Sighting& record, int64_t time) const {
-    return is_scattered_ || coverage_.may_lack(record, time);
+  // For a row which says that its device had no flow.
+  void note_idle(const Sighting& record);
+
+  const Coverage& coverage() const { return coverage_; }
+
+  // Whether a record of the last one's device that ended then may be out of sight.
+  bool may_lack(int64_t time) const { return is_scattered_ || coverage_.may_lack(time); }
+
+  // Whether the last record, a bare ACK, may be of an open connection that it has had no room for.
+  bool may_lack_open(const Sighting& record) const {
+    return coverage_.has_lost(Coverage::Loss::kOpen, record.start - kMaxSilence);
   }
+
+  // The same for one that had just closed, and is forgotten or out of sight.
+  bool may_lack_closed(const Sighting& record) const {
+    const int64_t closed = record.start - kMaxPacketGap;
+    return may_lack(closed) || coverage_.has_lost(Coverage::Loss::kClosed, closed);
+  }
+
+  // Whether the exporter gives the last ACK of a closed connection a record of its own.
+  bool has_last_acks() const { return last_ack_lag_.has_value(); }
+
+  // Whether the end of a session has the time of its beginning. NetFlow's events may have their own.
+  bool dates_sessions() const { return dates_sessions_; }
+
+  // Learns these two from a record that goes on with a connection.
+  void note_further(const Connection& connection, const Sighting& record);
 
   void prefetch(uint64_t ends) const { connections_.prefetch(ends); }
 
@@ -68,7 +92,7 @@ class Past {
   // windows blur the times, a connection stands for only one call that each other observer saw.
   Copy take_copy(uint64_t ends, int64_t start, const Sighting& record);
 
-  // Those that it has forgotten since keep_ended(), and whose copies may be yet to come.
+  // Those that it has forgotten, and whose copies may be yet to come.
   const Departed& departed() const { return departed_; }
 
   // Lets ended connections use all the room that open ones leave, for when another observer's
@@ -86,7 +110,7 @@ class Past {
   // For the sessions that a Handover calls ended.
   void note_ended(const Handover::Ended& ended);
   void forget_ended(uint64_t session) { ended_.erase(session); }
-  bool has_ended(uint64_t session, int64_t start) const;
+  Copy has_ended(uint64_t session, int64_t start) const;
 
   // How long after one record of a flow with no flags the next may come, or 0 if none was cut.
   int64_t cut_interval() const { return longest_cut_ == 0 ? 0 : longest_cut_ + kMaxCutGap; }
@@ -104,7 +128,7 @@ class Past {
   bool has_both_ways() const { return has_both_ways_; }
 
   // A record has come after a later one that ended then, so others may be yet to come.
-  void note_disorder(int64_t until) { coverage_.lose_until(until); }
+  void note_disorder(int64_t until) { coverage_.lose(Coverage::Loss::kRecords, until); }
 
   // Whether most records have had an opposite, so that a lone one stands out.
   bool has_pairs() const { return 2 * (2 * pairs_) >= records_; }
@@ -124,14 +148,23 @@ class Past {
   // not handed over, its next record would count.
   enum class Need : uint8_t { kToCountOnce, kOpen, kRecent, kNone };
 
-  Need need_of(const Connection& connection) const;
+  // What one handover has brought. Its connections have the rows up to `last_row`.
+  struct Loan {
+    uint64_t last_row = 0;
+    std::vector<uint32_t> devices;
+  };
+
+  Need need_of(const Connection& connection, int64_t now) const;
+  bool is_foreign(const Loan& loan) const;
   void merge(uint64_t ends, Connection connection);
   void forget_oldest(int64_t now);
 
-  const size_t max_connections_;
+  const Limits limits_;
   size_t room_;  // At this size it forgets some.
   absl::flat_hash_map<uint64_t, Connection> connections_;
   absl::flat_hash_map<uint64_t, Handover::Ended> ended_;
+  absl::flat_hash_map<uint16_t, uint32_t> devices_;  // By observer.
+  std::vector<Loan> loans_;
   Coverage coverage_;
   Volleys volleys_;
   Departed departed_;
@@ -144,12 +177,14 @@ class Past {
   uint64_t groups_ = 0;
   uint32_t last_log_ = 0;
   int64_t log_first_ = 0;  // The end of the first record of the log in hand.
-  int64_t now_ = 0;        // The end of the last record.
+  std::optional<int64_t> last_ack_lag_;  // The longest that such a record has waited in its exporter.
+  int64_t earliest_copy_ = 0;  // At the last forgetting. One wrong time must not empty `departed_`.
   int64_t longest_cut_ = 0;
   int64_t paired_ = 0;
   int64_t unpaired_ = 0;
   bool has_begins_ = false;
   bool has_ends_ = false;
+  bool dates_sessions_ = false;
   bool has_both_ways_ = false;
   bool is_scattered_ = false;
   bool may_be_one_way_ = false;

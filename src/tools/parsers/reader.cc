@@ -32,7 +32,8 @@ Reader::Reader(const Options& options, Setup setup)
                     .counted_late = [this, ask = std::move(setup.counted_late)](
                                         int64_t day) { return ask ? ask(day, header_) : nullptr; },
                     .most_waiting = setup.most_waiting,
-                    .keeps_repeats = options.all_records},
+                    .is_live = setup.is_live,
+.keeps_repeats = options.all_records, .limits = options.limits},
                    tally_),
       complaints_(std::move(setup.complain)),
       bare_rows_are_others_(is_named_as_other_zeek_log(setup.name)) {}
@@ -221,6 +222,7 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
   complaints_.flush();
   if (!has_format_) has_format_ = format_->doubt().empty() && row.kind != Kind::kOther;
   if (row.kind != Kind::kEntry) {
+    if (row.kind == Kind::kZero && row.sighting) connections_.add_idle(*row.sighting);
     ++(row.kind == Kind::kPortless ? tally_.portless
        : row.kind == Kind::kOther  ? tally_.others
        : row.kind == Kind::kRepeat ? tally_.repeats

@@ -45,6 +45,7 @@ class Reader {
 
     // As for Connections.
     uint64_t most_waiting = kLongWait;
+    bool is_live = false;
 
     std::optional<LogDate> date;  // Where the log before this one ended.
   };

@@ -180,7 +180,7 @@ TEST(ReaderTest, AFloodOfProbesFillsNoMemoryAndLeavesOpenConnectionsKnown) {
       text += fmt::format("{},0,::3,::1:{},40000,{},TCP,S,1\n", kStart + 60 * minute, minute, port);
     }
   }
-  const auto past = std::make_shared<Past>(kLimit);
+  const auto past = std::make_shared<Past>(Limits{kLimit});
   EXPECT_EQ(read_whole(text, {.past = past}).flows.size(), 1 + 5 * 2000);
   EXPECT_LE(past->size(), kLimit);
 }
@@ -201,7 +201,7 @@ std::string crowd(std::string_view first, std::string_view second) {
 }
 
 TEST(ReaderTest, ForgottenConnectionsDoNotCountAgain) {
-  const auto past = std::make_shared<Past>(500);
+  const auto past = std::make_shared<Past>(Limits{500});
   EXPECT_EQ(count_in(read_whole(crowd("TCP,APS", "TCP,AP"), {.past = past})), 2100);
   EXPECT_LE(past->size(), 500);
 }
@@ -209,7 +209,7 @@ TEST(ReaderTest, ForgottenConnectionsDoNotCountAgain) {
 TEST(ReaderTest, ForgottenFlowsWithNoFlagsDoNotCountAgain) {
   std::string text = crowd("UDP,", "UDP,");
   text.insert(kHeader.size(), fmt::format("{},0,::3,::2,40000,80,TCP,S,1\n", kStart - 200));
-  const Output out = read_whole(text, {.past = std::make_shared<Past>(500)});
+  const Output out = read_whole(text, {.past = std::make_shared<Past>(Limits{500})});
   const auto is_of_first_round = [](const Flow& it) { return it.seconds == kStart; };
   EXPECT_EQ(std::ranges::count_if(out.flows, is_of_first_round), 2000);
   for (const Flow& flow : out.flows) {

@@ -5,9 +5,6 @@
 namespace tidecp::parsers {
 namespace {
 
-// Packets this close are one exchange. A SYN is sent again after 1, 2, 4, 8 and 16 s.
-constexpr int64_t kMaxPacketGap = 20 * kSecond;
-
 // No active timeout is shorter than Argus's 5 s, whose records end a little earlier.
 constexpr int64_t kMinCutRecord = 9 * kSecond / 2;
 

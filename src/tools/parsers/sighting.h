@@ -20,6 +20,13 @@ inline constexpr int64_t kMaxReportGap = 1900 * kSecond;
 // A flow that pauses for longer has met its exporter's idle timeout.
 inline constexpr int64_t kMaxCutGap = 120 * kSecond;
 
+// A connection that has ended may still have a record: a second firewall's end, or a last packet,
+// which waits for its exporter's idle timeout.
+inline constexpr int64_t kFlowAfterlife = 330 * kSecond;
+
+// Packets this close are one exchange. A SYN is sent again after 1, 2, 4, 8 and 16 s.
+inline constexpr int64_t kMaxPacketGap = 20 * kSecond;
+
 // An open TCP connection may be silent for this long.
 inline constexpr int64_t kMaxSilence = 24 * 3600 * kSecond;
 
@@ -54,6 +61,7 @@ struct Sighting {
   uint64_t packets = 0;
   uint64_t bytes = 0;
   uint32_t id = 0;        // A hash of what the exporter calls the connection.
+  uint32_t device = 0;    // A hash of any name that the row gives its router or firewall.
   uint16_t observer = 0;  // A hash of the router, and of the interfaces at which it saw the flow.
   uint16_t router = 0;    // A hash of kRouter alone. Cursors store it.
   uint16_t text = 0;      // A hash of the whole row, if its exporter is unknown.
@@ -65,7 +73,7 @@ struct Sighting {
   Way way = Way::kUnknown;
   bool is_sampled = false;
   bool has_start = false;     // `start` is when the flow began, and not when it was logged.
-  bool has_duration = false;  // It is a firewall's event that says how long its session has lasted.
+  bool dates_session = false;  // It is an event, and `start` is surely that of its session.
   bool has_both_ways = false;     // Its flags are also those of the answers.
   bool shows_both_ways = false;   // Its count of the answers is no mere repeat of its own.
   bool was_acknowledged = false;  // It counts answers, and none of them was RST.

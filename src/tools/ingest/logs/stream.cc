@@ -34,7 +34,8 @@ uint64_t flows_in(Records records) {
   return std::ranges::count_if(records, [](const Record& it) { return it.flow.has_value(); });
 }
 
-Scanner::Setup completed(Scanner::Setup setup, Run& run, const Memory& memory) {
+Scanner::Setup completed(Scanner::Setup setup, Run& run, const Memory& memory, bool is_pipe) {
+  setup.reader.is_live = is_pipe || run.plan.follow;
   setup.reader.past = memory.past;
   setup.reader.recall = std::bind_front(&Forerunners::recall, &run.forerunners);
   setup.reader.has_begins = std::bind_front(&Forerunners::has_begins, &run.forerunners);
@@ -54,7 +55,7 @@ Stream::Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* 
       header_(setup.reader.header),
       memory_(std::move(memory)),
       input_(std::move(input)),
-      scanner_(input_, run.plan.options, completed(std::move(setup), run, memory_)),
+      scanner_(input_, run.plan.options, completed(std::move(setup), run, memory_, file == nullptr)),
       old_logs_(run, header_, listener),
       joins_(run, file),
       outbox_(run.traffic, run.catalog, sent, file == nullptr) {
@@ -118,14 +119,15 @@ void Stream::take_stock(bool is_caught_up) {
   extent_ = Extent::of(scanner_.reader());
   const parsers::Past* const past = scanner_.reader().past().get();
   if (past == nullptr || !is_caught_up) return;
+  const parsers::Span& span = scanner_.reader().connections().span();
   const bool is_last = file_ == nullptr || !run_.series.has_next(*file_);
   if (file_ == nullptr || !run_.plan.follow) {
-    if (is_last && scanner_.has_ended()) handover_ = past->hand_over();
+    if (is_last && scanner_.has_ended()) handover_ = past->hand_over(span);
     return;
   }
   const Time now = std::chrono::steady_clock::now();
   if (stock_ && now < stock_->next && !scanner_.has_ended()) return;
-  if (stock_ ? stock_->rows < past->rows() : is_last) handover_ = past->hand_over();
+  if (stock_ ? stock_->rows < past->rows() : is_last) handover_ = past->hand_over(span);
   stock_ = {past->rows(), now + kStockInterval};
 }
 

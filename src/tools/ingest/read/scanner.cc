@@ -12,7 +12,8 @@ namespace {
 
 using parsers::Row;
 
-constexpr std::chrono::seconds kQuiet(parsers::kMaxSkew / parsers::kSecond);
+// Flows that wait for the clock are looked at this often.
+constexpr Duration kPauseInterval = 1s;
 
 // A block's rows stay in a core's cache, and each of those ahead may have a thread.
 constexpr size_t kBlockBytes = 256 << 10;
@@ -73,9 +74,9 @@ bool Scanner::read(End end) {
 
 // Returns false, for read().
 bool Scanner::pause() {
-  const bool is_quiet = is_overdue();
-  reader_.connections().pause(is_quiet, output_.flows);
-  if (old_reader_) old_reader_->connections().pause(is_quiet, old_output_.flows);
+  paused_at_ = std::chrono::steady_clock::now();
+  reader_.connections().pause(paused_at_, output_.flows);
+  if (old_reader_) old_reader_->connections().pause(paused_at_, old_output_.flows);
   collect();
   return false;
 }
@@ -97,8 +98,8 @@ void Scanner::drop(size_t count) {
 }
 
 bool Scanner::is_overdue() {
-  return reader_.connections().awaits_quiet() &&
-         std::chrono::steady_clock::now() > parsed_at_ + kQuiet;
+  return reader_.connections().awaits_time() &&
+         std::chrono::steady_clock::now() > paused_at_ + kPauseInterval;
 }
 
 void Scanner::require_a_row() {
@@ -116,7 +117,6 @@ parsers::Tally Scanner::tally() const {
 void Scanner::parse(std::string_view text) {
   if (std::exchange(skips_line_, false)) text.remove_prefix(text.find_first_of("\r\n"));
   lines_left_ = 0;
-  parsed_at_ = std::chrono::steady_clock::now();
   reader_.read(text, output_);
   if (old_reader_) old_reader_->read(text, old_output_);
   collect();

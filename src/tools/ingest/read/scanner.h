@@ -41,7 +41,7 @@ class Scanner {
   // Whether the log is over, so that the window will have no more.
   bool has_ended() const { return has_ended_; }
 
-  // Whether read() would give records that have waited, although there are no new lines.
+  // Whether read() may give records that have waited, although there are no new lines.
   bool is_overdue();
 
   // Throws kInvalid if all rows so far are broken. No read() may follow.
@@ -77,7 +77,7 @@ class Scanner {
   uint64_t last_seconds_ = 0;
   uint64_t lines_left_ = 0;
   uint64_t halves_ = 0;
-  std::chrono::steady_clock::time_point parsed_at_;
+  Time paused_at_;
   bool may_have_half_ = false;  // Line 1 begins with an unusual time.
   bool has_ended_ = false;
 };

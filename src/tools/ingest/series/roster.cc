@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <future>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "tools/ingest/series/chains.h"
@@ -26,6 +27,16 @@ struct Roster::Head {
   uint64_t checksum = 0;    // Of the handover's bytes.
   uint64_t pages = 0;
   Bytes text;  // The first of those bytes.
+
+  // A few of its feed's devices, in order. Release 0.8.0 wrote none.
+  wire::Added<std::vector<uint32_t>> devices;
+
+  // That release cannot read a handover with devices, and so must take it for a torn one.
+  uint64_t checksum_of(BytesView bytes) const { return tidecp::checksum(bytes) + !devices.value.empty(); }
+
+  bool has_any(std::span<const uint32_t> others) const {
+    return std::ranges::find_first_of(devices.value, others) != devices.value.end();
+  }
 };
 
 struct Roster::Heads {
@@ -36,9 +47,12 @@ struct Roster::Heads {
 namespace {
 
 constexpr uint32_t kFormat = 1;
-constexpr size_t kPlaces = 64;      // For the rosters of one sensor, site and reading.
+constexpr size_t kPlaces = 1 << 14;  // For the rosters of one sensor, site and reading.
+constexpr size_t kMostOfFeed = 64;  // So many are kept for one feed, and read for one log.
+constexpr size_t kNamedDevices = 8;
+constexpr int kAttempts = 3;
 constexpr size_t kPageBytes = 768;  // The cluster takes 1,024 characters.
-constexpr size_t kHeadBytes = 640;
+constexpr size_t kHeadBytes = 600;
 constexpr size_t kMaxFlights = 128;
 
 Bytes decoded(const Slot& slot) {
@@ -107,7 +121,7 @@ std::optional<Handover> Roster::read(const Head& head, size_t place, std::string
       bytes += decoded(pages[page]);
     }
   }
-  if (checksum(bytes) != head.checksum) return {};
+  if (head.checksum_of(bytes) != head.checksum) return {};
   return wire::decode<Handover>(bytes);
 }
 
@@ -129,8 +143,19 @@ std::vector<Handover> Roster::recall(const parsers::Span& start, std::string_vie
              next.first <= first + kMaxDisorder;
     });
   };
+  // Those of the log's own device come first, and then the nearest in time.
+  std::vector<std::pair<size_t, const Head*>> ranked;
+  for (const auto& [place, head] : heads.by_place) ranked.emplace_back(place, &head);
+  const parsers::Sighting& record = start.first_record();
+  std::ranges::stable_sort(ranked, {}, [&](const auto& it) {
+    const Head& head = *it.second;
+    return std::tuple(!head.has_any({&record.device, 1}), (head.groups >> parsers::group_of(record) & 1) == 0,
+                      std::abs(head.last_end - first));
+  });
   std::vector<Handover> handovers;
-  for (const auto& [place, head] : heads.by_place) {
+  for (const auto& [place, found] : ranked) {
+    if (handovers.size() == kMostOfFeed) break;
+    const Head& head = *found;
     const bool follows = is_before(head);
     const bool may_end_own = head.has_ended && head.name != start.name() &&
                              std::abs(head.first - first) <= 2 * parsers::kMaxSilence;
@@ -146,7 +171,7 @@ std::vector<Handover> Roster::recall(const parsers::Span& start, std::string_vie
       *handover = {.starts = std::move(handover->starts), .ended = std::move(handover->ended)};
     }
     if (was_followed(head) && !start.first_record().names_observer) {
-      handover->stretches.clear();
+      handover->devices = {};
       handover->last_log = 0;
     }
     // After a late log, some may be of the very log that asks.
@@ -154,23 +179,37 @@ std::vector<Handover> Roster::recall(const parsers::Span& start, std::string_vie
                   [&](const auto& it) { return it.second.start > first + kMaxDisorder; });
     handovers.push_back(std::move(*handover));
   }
+  std::ranges::reverse(handovers);  // The last one names the log that this one follows.
   return handovers;
 }
 
-// The roster of the log before stays, since this one may grow and be read again.
-void Roster::store(const Handover& handover, const Extent& log, uint32_t mark,
-                   std::string_view header) try {
-  const Heads heads = list_heads(header);
-  const auto rank = [&](size_t place) {
-    const auto taken = heads.by_place.find(place);
-    if (taken == heads.by_place.end()) return std::pair(2, int64_t{0});
-    const Head& it = taken->second;
-    const bool is_spent = it.name != log.follows && (it.groups & log.prelude.groups) != 0 &&
-                          it.last_end + kMaxDisorder < std::min(log.first, log.last);
-    return std::pair(it.name == log.name ? 0 : is_spent ? 1 : 3, it.last_end);
-  };
-  const size_t place = std::ranges::min(std::views::iota(size_t{0}, kPlaces), {}, rank);
+// The roster of the log before stays, since this one may grow and be read again. Runs of different
+// routers may go side by side, so each looks for a free place from a start of its own.
+size_t Roster::place_for(const Head& own, const Heads& heads, int attempt) {
+  enum Fitness : uint8_t { kSameLog, kSpent, kOfFeed, kOther };
+  std::tuple<Fitness, int64_t, size_t> best(kOther, INT64_MAX, 0);
+  size_t of_feed = 0;
+  for (const auto& [place, it] : heads.by_place) {
+    const bool is_old = it.last_end + parsers::kMaxSilence < own.first;
+    const bool is_of_feed = it.devices.value.empty() ? is_old : it.has_any(own.devices.value);
+    const bool is_spent = is_of_feed && it.name != own.follows &&
+                          it.last_end + kMaxDisorder < std::min(own.first, own.last);
+    of_feed += is_of_feed;
+    best = std::min(best, {it.name == own.name ? kSameLog : is_spent ? kSpent : is_of_feed ? kOfFeed : kOther,
+                           it.last_end, place});
+  }
+  const auto [fitness, time, taken] = best;
+  if ((fitness <= kSpent && attempt == 0) || fitness == kSameLog || of_feed >= kMostOfFeed ||
+      heads.by_place.size() >= kPlaces) {
+    return taken;
+  }
+  size_t place = hash(Key{own.name, static_cast<uint64_t>(attempt)}) % kPlaces;
+  while (heads.by_place.contains(place)) place = (place + 1) % kPlaces;
+  return place;
+}
 
+void Roster::store(const Handover& handover, const Extent& log, uint32_t mark,
+                   std::string_view header) {
   const Bytes bytes = wire::encode(handover);
   Head head{log.name,
             log.follows,
@@ -181,9 +220,25 @@ void Roster::store(const Handover& handover, const Extent& log, uint32_t mark,
             mark,
             !handover.ended.empty(),
             handover.starts.first.empty() ? 0 : handover.starts.first.front().time,
-            checksum(bytes),
+            0,
             0,
             bytes.substr(0, kHeadBytes)};
+  for (const parsers::Coverage::Device& it : handover.devices.value | std::views::take(kNamedDevices)) {
+    head.devices.value.push_back(it.id);
+  }
+  head.checksum = head.checksum_of(bytes);
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    try {
+      const Heads heads = list_heads(header);
+      return write(head, bytes, heads, place_for(head, heads, attempt), log, header);
+    } catch (const Error& error) {
+      if (error.code() != Code::kConflict) throw;  // Otherwise another run has taken the place.
+    }
+  }
+}
+
+void Roster::write(Head head, BytesView bytes, const Heads& heads, size_t place, const Extent& log,
+                   std::string_view header) {
   if (bytes.size() > kHeadBytes) {
     const std::string prefix = prefix_of(header, place);
     const Slots found = destination_.cursors(prefix);
@@ -191,7 +246,7 @@ void Roster::store(const Handover& handover, const Extent& log, uint32_t mark,
     std::deque<std::future<void>> flights;
     for (size_t at = kHeadBytes; at < bytes.size(); at += kPageBytes) {
       flights.push_back(std::async(std::launch::async, [&, at, slot = pages[head.pages++]] {
-        put(destination_, slot, BytesView(bytes).substr(at, kPageBytes), log);
+        put(destination_, slot, bytes.substr(at, kPageBytes), log);
       }));
       if (flights.size() < kMaxFlights) continue;
       flights.front().get();
@@ -203,8 +258,6 @@ void Roster::store(const Handover& handover, const Extent& log, uint32_t mark,
   writer.put(kFormat);
   writer.put(head);
   put(destination_, Pages(prefix_of(header, {}), heads.slots)[place], writer.take(), log);
-} catch (const Error& error) {
-  if (error.code() != Code::kConflict) throw;  // Otherwise another run has taken the place.
 }
 
 }  // namespace tidecp::ingest

@@ -28,6 +28,9 @@ class Roster {
   // Of the heads if `place` is unset, and otherwise of the pages of that head.
   std::string prefix_of(std::string_view header, std::optional<size_t> place) const;
   Heads list_heads(std::string_view header);
+  static size_t place_for(const Head& own, const Heads& heads, int attempt);
+  void write(Head head, BytesView bytes, const Heads& heads, size_t place, const Extent& log,
+             std::string_view header);
   std::optional<parsers::Handover> read(const Head& head, size_t place, std::string_view header);
 
   Destination& destination_;

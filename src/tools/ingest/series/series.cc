@@ -122,7 +122,7 @@ void Series::absorb_left(const LogFile& file, Memory& memory) {
 }
 
 Memory Series::empty_memory(const LogFile& file) const {
-  Memory memory{std::make_shared<parsers::Past>()};
+  Memory memory{std::make_shared<parsers::Past>(plan_.options.limits)};
   if (members_.at(&file).is_among_routers) memory.past->keep_ended();
   return memory;
 }
