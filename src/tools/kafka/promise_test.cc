@@ -1,7 +1,8 @@
 // The promise about unsure rows, by every route. For any order, cutting, missing log or parallel
 // run, each connection in the input is stored, and between two hosts count <= connections <= count
 // + unsure. And an ordered, complete feed is exact, but for what was open at its start.
-// TIDECP_SEEDS sets the number of feeds.
+// Untidy feeds may have a few unsure rows besides, and any number where the reader's memory is tiny.
+// TIDECP_SEEDS sets the number of feeds of each sort.
 
 #include <sys/stat.h>
 
@@ -13,68 +14,53 @@
 #include "tools/ingest/send/cursor.h"
 #include "tools/ingest/testing.h"
 #include "tools/kafka/stream.h"
+#include "tools/kafka/untidy_feed.h"
 
 namespace tidecp::kafka {
 namespace {
 
 using parsers::kAck, parsers::kFin, parsers::kPush, parsers::kRst, parsers::kSyn;
 
-constexpr int64_t kStart = 1'767'225'600 - 1000;  // The feed goes on past midnight.
-constexpr int kSeconds = 2400;
+constexpr int64_t kStart = Feed::kStart;
+constexpr int kSeconds = Feed::kSeconds;
+constexpr unsigned kFirstUntidySeed = 100'000;
 constexpr int kClients = 600;
 constexpr int kOpeningSeconds = 125;  // A lasting flow that begins so early may have been open.
 
 enum class Exporter : uint8_t { kFlows, kNamedFlows, kSessions, kReports };
 
-// Rows that no cut parts.
-struct Line {
-  std::string text;
-  int connection = 0;
-  int time = 0;
-};
-
-using Log = std::vector<Line>;
-
 // Each client calls one server, once or twice.
-class Feed {
+class TidyFeed {
  public:
-  struct Connection {
-    Key client;
-    bool is_plain = false;  // A complete feed shows its beginning.
-    bool is_reported_first = false;
-  };
-
-  Feed(Exporter exporter, std::mt19937& random)
+  TidyFeed(Exporter exporter, std::mt19937& random)
       : exporter_(exporter), random_(random), active_timeout_(pick(2) == 0 ? 60 : 300) {
     for (client_ = 0; client_ < kClients; ++client_) {
       add(client_ * kSeconds / kClients, 0);
       if (pick(3) == 0) add(pick(kSeconds + 600) - 600, 10 + pick(1500));
     }
-    std::ranges::stable_sort(lines_, {}, &Line::time);
-    std::erase_if(lines_, [](const Line& it) { return it.time < 0 || it.time >= kSeconds; });
+    feed_.keep_to_its_time();
   }
 
-  const Log& lines() const { return lines_; }
-  const Connection& operator[](int number) const { return connections_[number]; }
+  Feed take() && { return std::move(feed_); }
 
  private:
   int pick(int count) { return static_cast<int>(random_() % count); }
-  std::string host() const { return fmt::format("10.0.{}.{}", client_ / 256, client_ % 256); }
-  int number() const { return static_cast<int>(connections_.size()) - 1; }
+  std::string host() const { return Feed::host(client_); }
+  int number() const { return static_cast<int>(feed_.connections.size()) - 1; }
 
   void add(int start, int lasts) {
-    connections_.push_back({flows::read_address(host()).value, start >= 0});
+    feed_.connections.push_back({flows::read_address(host()).value, start >= 0});
     if (exporter_ >= Exporter::kSessions) return add_session(start, start + 1 + lasts);
     const int kind = pick(10);
     if (lasts == 0) {
-      connections_.back().is_plain &=
+      feed_.connections.back().is_plain &=
           kind != 0 && (kind != 1 || start > parsers::kMaxSkew / parsers::kSecond);
       const int flags = kind < 4 && kind != 0 ? 0 : kSyn | kAck | kPush | kFin;
       return add_pair(start, 0, flags, kind == 1 ? 50051 : 443, /*has_request=*/kind != 0);
     }
     if (kind < 2) return add_idle(start, start + lasts);
     const bool is_udp = kind < 7;
-    connections_.back().is_plain &= !is_udp || start > kOpeningSeconds;
+    feed_.connections.back().is_plain &= !is_udp || start > kOpeningSeconds;
     // A last record of under five seconds would look like a call of its own.
     for (int time = start, end = start + lasts; time + 5 <= end; time += active_timeout_) {
       const int length = std::min(active_timeout_, end - time);
@@ -88,7 +74,7 @@ class Feed {
   void add_idle(int start, int end) {
     add_pair(start, 0, kSyn | kAck | kPush, 443);
     for (int time = start + 400; time < end; time += 400) {
-      lines_.push_back(
+      feed_.lines.push_back(
           {flow(time, 0, kAck, 443, false) + flow(time, 0, kAck, 443, true), number(), time});
     }
     add_pair(end, 0, kRst | kAck, 443);
@@ -98,7 +84,7 @@ class Feed {
     const bool is_reply_first = pick(2) == 0;
     for (const bool is_reply : {is_reply_first, !is_reply_first}) {
       if (!is_reply && !has_request) continue;
-      lines_.push_back({flow(start, lasts, flags, port, is_reply), number(), start + lasts});
+      feed_.lines.push_back({flow(start, lasts, flags, port, is_reply), number(), start + lasts});
     }
   }
 
@@ -122,9 +108,9 @@ class Feed {
   // Some policies log no beginnings. One exporter also reports on its open sessions.
   void add_session(int start, int end) {
     const bool has_beginning = pick(4) != 0;
-    connections_.back().is_plain &= has_beginning || (start > kOpeningSeconds && end < kSeconds);
+    feed_.connections.back().is_plain &= has_beginning || (start > kOpeningSeconds && end < kSeconds);
     const auto add_event = [&](int time, int id, std::string_view action) {
-      lines_.push_back(
+      feed_.lines.push_back(
           {fmt::format(R"({{"devname":"fg","logid":"00000000{}","type":"traffic","eventtime":{},)"
                        R"("srcip":"{}","srcport":{},"dstip":"::1","dstport":443,"sessionid":{},)"
                        R"("proto":6,"action":"{}","duration":{}}})"
@@ -133,7 +119,7 @@ class Feed {
                        time - start),
            number(), time});
     };
-    connections_.back().is_reported_first =
+    feed_.connections.back().is_reported_first =
         exporter_ == Exporter::kReports && (!has_beginning || start < 0) && start + 120 < end;
     if (has_beginning) add_event(start, 15, "start");
     for (int time = start + 120; exporter_ == Exporter::kReports && time < end; time += 120) {
@@ -146,16 +132,23 @@ class Feed {
   std::mt19937& random_;
   const int active_timeout_;
   int client_ = 0;
-  std::vector<Connection> connections_;
-  Log lines_;
+  Feed feed_;
 };
+
+Feed feed_of(unsigned seed, std::mt19937& random) {
+  if (seed < kFirstUntidySeed) return TidyFeed(static_cast<Exporter>(seed % 4), random).take();
+  return UntidyFeed(static_cast<UntidyFeed::Kind>(seed % 4), random).take();
+}
 
 class PromiseTest : public ingest::IngestTest, public testing::WithParamInterface<unsigned> {
  protected:
   PromiseTest() {
     plan_.batch_entries = 50;
+    if (has_tiny_limits_) {
+      plan_.options.limits = {40 + random_() % 400, 1 + random_() % 100, 1 + random_() % 100};
+    }
     int next = 0;
-    for (const Line& line : feed_.lines()) {
+    for (const Line& line : feed_.lines) {
       if (line.time >= next && (logs_.empty() || random_() % 2 == 0)) {
         logs_.emplace_back();
         next = line.time + 120 + static_cast<int>(random_() % 240);
@@ -242,6 +235,7 @@ class PromiseTest : public ingest::IngestTest, public testing::WithParamInterfac
   struct Figures {
     int connections = 0;
     int plain = 0;
+    int copies = 0;
     int count = 0;
     int unsure = 0;
   };
@@ -249,8 +243,9 @@ class PromiseTest : public ingest::IngestTest, public testing::WithParamInterfac
   std::map<Key, Figures> figures() {
     std::map<Key, Figures> all;
     for (const int number : given_) {
-      ++all[feed_[number].client].connections;
-      all[feed_[number].client].plain += feed_[number].is_plain;
+      ++all[feed_.connections[number].client].connections;
+      all[feed_.connections[number].client].plain += feed_.connections[number].is_plain;
+      all[feed_.connections[number].client].copies += feed_.connections[number].has_copy;
     }
     const tensor::Entries stored = consumed_.empty() ? cluster_.all() : consumed_;
     for (size_t i = 0; i < stored.size(); ++i) {
@@ -264,35 +259,57 @@ class PromiseTest : public ingest::IngestTest, public testing::WithParamInterfac
   std::string rows_of(Key client) const {
     std::string text;
     for (const Log& log : logs_) {
-      text += fmt::format("The log from {} to {}:\n", log.front().time, log.back().time);
-      for (const Line& line : log) text += feed_[line.connection].client == client ? line.text : "";
+      for (const Line& line : log) {
+        if (feed_.connections[line.connection].client != client) continue;
+        text += fmt::format("At {}, in the log from {} to {}:\n{}", line.time, log.front().time, log.back().time, line.text);
+      }
     }
     return text;
   }
 
-  void expect_bounds() {
+  // Two routers' copies both count if the readers of their logs cannot know of each other.
+  void expect_bounds(bool is_in_order = false) {
     for (const auto& [client, it] : figures()) {
-      EXPECT_LE(it.count, it.connections) << rows_of(client);
+      EXPECT_LE(it.count, it.connections + (is_in_order ? 0 : it.copies)) << rows_of(client);
       EXPECT_GE(it.count + it.unsure, it.connections) << rows_of(client);
     }
+  }
+
+  void expect_few_unsure() {
+    int plain = 0;
+    int hidden = 0;
+    int unsure = 0;
+    std::string rows;
+    for (const auto& [client, it] : figures()) {
+      if (it.plain == 0) continue;
+      ++plain;
+      unsure += it.unsure;
+      hidden += it.count == 0;
+      if (it.unsure > 0 && rows.size() < 5000) rows += rows_of(client);
+    }
+    EXPECT_LE(hidden, plain / 200) << rows;
+    EXPECT_LE(unsure, plain / 50) << rows;
   }
 
   // Where the reader had to stop, a reply may have come before its request. A report may have come
   // before the end at which its session counts.
   void expect_exact(size_t stops) {
-    expect_bounds();
+    expect_bounds(/*is_in_order=*/true);
+    if (has_tiny_limits_) return;
+    if (is_untidy_) return expect_few_unsure();
     int surplus = 0;
     for (const auto& [client, it] : figures()) {
       EXPECT_GE(it.count, it.plain) << rows_of(client);
       surplus += it.count + it.unsure - it.connections;
     }
-    const auto is_reported_first = [&](int number) { return feed_[number].is_reported_first; };
+    const auto is_reported_first = [&](int number) { return feed_.connections[number].is_reported_first; };
     EXPECT_LE(surplus, stops == 0 ? 0 : stops + std::ranges::count_if(given_, is_reported_first));
   }
 
   std::mt19937 random_{GetParam()};
-  const Exporter exporter_ = static_cast<Exporter>(GetParam() % 4);
-  const Feed feed_{exporter_, random_};
+  const bool is_untidy_ = GetParam() >= kFirstUntidySeed;
+  const bool has_tiny_limits_ = is_untidy_ && GetParam() / 4 % 3 == 2;
+  const Feed feed_ = feed_of(GetParam(), random_);
   const Policy policy_{.piece_entries = 20};
   std::vector<Log> logs_;
   std::set<int> given_;
@@ -302,7 +319,7 @@ class PromiseTest : public ingest::IngestTest, public testing::WithParamInterfac
 };
 
 TEST_P(PromiseTest, OneFileIsExact) {
-  add_file(feed_.lines());
+  add_file(feed_.lines);
   send();
   expect_exact(0);
 }
@@ -330,7 +347,7 @@ TEST_P(PromiseTest, RunsOnHalfWrittenLogsAreExact) {
 }
 
 TEST_P(PromiseTest, OnePipeIsExact) {
-  send_through_pipe(take(feed_.lines()));
+  send_through_pipe(take(feed_.lines));
   expect_exact(0);
 }
 
@@ -361,18 +378,18 @@ TEST_P(PromiseTest, FollowersAreExact) {
 }
 
 TEST_P(PromiseTest, APartitionIsExact) {
-  consume(feed_.lines(), false);
+  consume(feed_.lines, false);
   expect_exact(pauses_);
 }
 
 TEST_P(PromiseTest, APartitionThatDeletesWhatWasReadKeepsTheBounds) {
-  consume(feed_.lines(), false, random_() % 10);
+  consume(feed_.lines, false, random_() % 10);
   expect_bounds();
 }
 
 TEST_P(PromiseTest, PartitionsThatShareAnExporterKeepTheBounds) {
   std::vector<Log> partitions(2 + random_() % 7);
-  for (const Line& line : feed_.lines()) partitions[random_() % partitions.size()].push_back(line);
+  for (const Line& line : feed_.lines) partitions[random_() % partitions.size()].push_back(line);
   for (const Log& partition : partitions) consume(partition, true);
   expect_bounds();
 }
@@ -431,6 +448,7 @@ unsigned seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PromiseTest, testing::Range(0U, seeds()));
+INSTANTIATE_TEST_SUITE_P(Untidy, PromiseTest, testing::Range(kFirstUntidySeed, kFirstUntidySeed + seeds()));
 
 }  // namespace
 }  // namespace tidecp::kafka

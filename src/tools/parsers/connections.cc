@@ -72,7 +72,30 @@ void turn_round(uint16_t& src_port, Flow& flow) {
 
 }  // namespace
 
-void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
+void Connections::add(const Row& row, Flow flow, uint64_t line, std::vector<Flow>& out) {
+  if (row.sighting) span_.add(*row.sighting, row.ends.key);
+  if (has_begun_ || span_.is_empty()) return take(row, flow, line, out);
+  if (!past_) past_ = std::make_shared<Past>(setup_.limits);
+  held_.push_back({row, flow, line});
+  tally_.left += row.kind == Row::Kind::kEntry;
+  if (!setup_.recall || past_->has_log() || held_.size() == Span::kOpeningRecords) begin_log(out);
+}
+
+void Connections::begin_log(std::vector<Flow>& out) {
+  if (held_.empty()) return;
+  has_begun_ = true;
+  if (setup_.recall && !past_->has_log()) {
+    for (const Handover& handover : setup_.recall(span_)) past_->take_over(handover);
+  }
+  follows_ = past_->begin_log(span_.name(), span_.first_record());
+  for (const auto& [row, flow, line] : std::exchange(held_, {})) {
+    tally_.left -= row.kind == Row::Kind::kEntry;
+    take(row, flow, line, out);
+  }
+}
+
+void Connections::take(const Row& row, Flow flow, uint64_t line, std::vector<Flow>& out) {
+  if (row.kind != Row::Kind::kEntry) return past_->note_idle(*row.sighting);
   ++entries_;
   last_seconds_ = flow.seconds;
   std::optional<Doubt> doubt = Doubt::kNone;
@@ -83,12 +106,13 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
     const Sighting& record = *row.sighting;
     const Ends& ends = row.ends;
     key = ends.key;
-    take_time(record, key);
     past_->next_row(record);
     if (record.unit != Unit::kUnknown || ends.rise > 0) past_->note_one_way();
     tally_.sampled += record.is_sampled;
     volley = volley_of(record, ends, flow);
+    const bool gave_reply = gave_reply_;
     doubt = judge(record, ends, flow);
+    if (gave_reply_ != gave_reply) late_request_ = line;
     Connection* const unsure =
         doubt && flow.standing == Standing::kUnsure ? past_->find(key) : nullptr;
     if (unsure != nullptr && unsure->may_be_probe) {
@@ -128,6 +152,7 @@ void Connections::add(const Row& row, Flow flow, std::vector<Flow>& out) {
       waiting.may_lack_opposite = past_->may_lack(record->end - kMaxSkew);
       waiting.may_lack_open = past_->may_lack_open(*record);
       waiting.may_lack_closed = past_->may_lack_closed(*record);
+      waiting.since = past_->coverage().since();
       if (record->phase == Phase::kEnd && !record->is_report) waiting.began = earliest_beginning(*record, *past_);
     }
   }
@@ -141,12 +166,8 @@ void Connections::note_start(const Start& start, const Sighting& record) {
   starts_->push_back(start);
 }
 
-void Connections::add_idle(const Sighting& record) {
-  take_time(record, 0);
-  past_->note_idle(record);
-}
-
 void Connections::pause(Time now, std::vector<Flow>& out) {
+  begin_log(out);
   paused_at_ = now;
   if (pauses_.empty() || pauses_.back().entries < entries_) pauses_.push_back({now, entries_});
   if (now >= pauses_.back().time + kQuiet) quiet_at_ = entries_;
@@ -162,7 +183,10 @@ bool Connections::has_waited(const Waiting& waiting, Duration time) const {
   return next != pauses_.end() && paused_at_ >= next->time + time;
 }
 
-void Connections::finish(std::vector<Flow>& out) { release(Urge::kEnd, out); }
+void Connections::finish(std::vector<Flow>& out) {
+  begin_log(out);
+  release(Urge::kEnd, out);
+}
 
 void Connections::drop_bare(std::vector<Flow>& out) {
   const size_t dropped =
@@ -170,17 +194,6 @@ void Connections::drop_bare(std::vector<Flow>& out) {
   tally_.left -= dropped;
   tally_.others += dropped;
   release(Urge::kNone, out);
-}
-
-void Connections::take_time(const Sighting& record, uint64_t ends) {
-  const bool is_first = span_.is_empty();
-  span_.add(record, ends);
-  if (!is_first) return;
-  if (!past_) past_ = std::make_shared<Past>(setup_.limits);
-  if (!past_->has_log()) {
-    for (const Handover& handover : setup_.recall(span_)) past_->take_over(handover);
-  }
-  follows_ = past_->begin_log(span_.name(), span_.first_record());
 }
 
 // Gives nothing for a row that is left out, and counts it. It may turn `flow` round, and sets its
@@ -246,7 +259,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
                        !is_second_copy(known, record, ends);
   if (goes_on) past_->note_further(*known, record);
   if (goes_on && !(known->is_unsure && way != Way::kReply && shows_beginning(record, *known) &&
-                   counted_late(record, ends) == Copy::kNo)) {
+counted_late(record, ends) == Copy::kNo && !may_be_forgotten_copy(record, ends))) {
     go_on(*known, record);
     ++(way == Way::kReply ? tally_.replies : tally_.repeats);
     return {};
@@ -329,6 +342,7 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
   connection.unended = std::min(connection.unended + unended, UINT16_MAX);
   connection.was_answered = keeps_way && was_answered;
   if (copy == Copy::kYes) {
+    if (record.phase == Phase::kNone) past_->note_copy();
     ++tally_.repeats;
     return {};
   }
@@ -382,8 +396,8 @@ bool Connections::may_be_further(const Sighting& record, const Ends& ends,
   if (may_lack_forerunner(record, known) && (past_->is_scattered() || !may_be_one_call(record))) {
     return true;
   }
-  return may_be_copy(record) && past_->departed().may_lack_copy(
-                                    {ends.key, record.start, record.observer, ends.src_is_first});
+  return may_be_copy(record) &&
+         past_->may_lack_copy({ends.key, record.start, record.observer, ends.src_is_first});
 }
 
 // None lies before an earlier call between the same ports. `known` is the last of those, or null.
@@ -491,6 +505,11 @@ Copy Connections::late_copy(const Connection* known, const Sighting& record, con
   }
   if (last) past_->set_aside(*last);
   return copy == Copy::kYes ? copy : std::max(copy, past_->other_runs().copy_of(start, record));
+}
+
+bool Connections::may_be_forgotten_copy(const Sighting& record, const Ends& ends) const {
+  const Start start{ends.key, record.start, record.observer, ends.src_is_first};
+  return may_be_copy(record) && (past_->departed().has_copy(start, record.skew()) || past_->may_lack_copy(start));
 }
 
 // For the beginning of a connection that stays open.
@@ -697,7 +716,8 @@ void Connections::give_last_verdict(Waiting& waiting) {
   }
   const bool may_be_forgotten =
       waiting.doubt == Doubt::kProbed &&
-      (waiting.may_lack_open || (waiting.may_lack_closed && past_->has_last_acks()));
+      (waiting.may_lack_open ||
+       (past_->may_have_last_acks() && (waiting.may_lack_closed || waiting.start - kMaxPacketGap - past_->longest_lag() <= waiting.since)));
   if (may_be_forgotten && !past_->volleys().settle(waiting.volley, waiting.row, false)) {
     standing = Standing::kUnsure;
   }

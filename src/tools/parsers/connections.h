@@ -44,7 +44,8 @@ class Connections {
   static constexpr size_t kMaxStarts = 1 << 18;  // Any list of them keeps only the latest.
 
   struct Setup {
-    // What earlier readers have left to a log that begins so. It is asked if the past has no log.
+    // What earlier readers have left to a log that begins so. It is asked if the past has no log,
+    // and may be empty.
     std::function<std::vector<Handover>(const Span& start)> recall;
 
     // Whether other logs show that the firewall of this end logs beginnings.
@@ -63,11 +64,9 @@ class Connections {
   Connections(std::shared_ptr<Past> past, Setup setup, Tally& tally)
       : past_(std::move(past)), setup_(std::move(setup)), tally_(tally) {}
 
-  // Takes an entry and its flow, and appends the flows that wait no longer.
-  void add(const Row& row, Flow flow, std::vector<Flow>& out);
-
-  // For a row which says that its device had no flow.
-  void add_idle(const Sighting& record);
+  // Takes an entry and its flow, or a row which says that its device had none, and appends the flows
+  // that wait no longer.
+  void add(const Row& row, Flow flow, uint64_t line, std::vector<Flow>& out);
 
   // No row follows for now, so the flows that have waited long enough by this clock wait no longer.
   void pause(Time now, std::vector<Flow>& out);
@@ -83,10 +82,12 @@ class Connections {
   void drop_bare(std::vector<Flow>& out);
 
   // The first flow that waits, or null.
-  const Flow* first_waiting() const { return queue_.empty() ? nullptr : &queue_.front().flow; }
+  const Flow* first_waiting() const {
+    return !queue_.empty() ? &queue_.front().flow : held_.empty() ? nullptr : &held_.front().flow;
+  }
 
-  // Whether a request has come whose reply had been given as a flow.
-  bool gave_reply() const { return gave_reply_; }
+  // The line of the first request whose reply had been given as a flow. It is given once.
+  std::optional<uint64_t> take_late_request() { return std::exchange(late_request_, {}); }
 
   // Null until a row has needed it.
   const std::shared_ptr<Past>& past() const { return past_; }
@@ -132,6 +133,7 @@ class Connections {
     uint64_t row = 0;       // As the past numbers it, if it has a record.
     uint64_t position = 0;  // Among this log's entries.
     int64_t start = 0;
+    int64_t since = 0;  // As in a Coverage.
     int64_t began = 0;  // For an end, the earliest beginning of its session.
     int64_t until = 0;      // In the feed's elapsed time, for the doubts that end with time.
     uint64_t volley = 0;    // As Volleys::add() gave it.
@@ -153,7 +155,15 @@ class Connections {
     uint64_t entries = 0;
   };
 
-  void take_time(const Sighting& record, uint64_t ends);
+  // A log's first rows wait until they show which log it goes on from.
+  struct Held {
+    Row row;
+    Flow flow;
+    uint64_t line = 0;
+  };
+
+  void begin_log(std::vector<Flow>& out);
+  void take(const Row& row, Flow flow, uint64_t line, std::vector<Flow>& out);
   void note_start(const Start& start, const Sighting& record);
   std::optional<Doubt> judge(Sighting record, Ends ends, Flow& flow);
   std::optional<Doubt> judge_reply(const Sighting& record, Ends ends, Flow& flow,
@@ -167,6 +177,7 @@ class Connections {
   std::optional<Doubt> replace(Waiting& reply, Flow& request);
   Copy late_copy(const Connection* known, const Sighting& record, const Ends& ends);
   Copy counted_late(const Sighting& record, const Ends& ends);
+  bool may_be_forgotten_copy(const Sighting& record, const Ends& ends) const;
   bool is_second_copy(Connection*& known, const Sighting& record, const Ends& ends);
   bool may_be_further(const Sighting& record, const Ends& ends, const Connection* known) const;
   bool may_lack_forerunner(const Sighting& record, const Connection* known) const;
@@ -193,6 +204,7 @@ class Connections {
   std::shared_ptr<Past> past_;
   const Setup setup_;
   Tally& tally_;
+  std::vector<Held> held_;
   std::deque<Waiting> queue_;
   size_t judged_ = 0;  // So many of the first have their verdict.
   std::optional<std::deque<Start>> starts_;
@@ -205,7 +217,9 @@ class Connections {
   uint64_t quiet_at_ = 0;  // `entries_` at the last pause that followed a quiet.
   uint64_t last_seconds_ = 0;
   bool has_asked_ = false;  // For the beginnings of other logs.
+  bool has_begun_ = false;
   bool gave_reply_ = false;
+  std::optional<uint64_t> late_request_;
 };
 
 }  // namespace tidecp::parsers

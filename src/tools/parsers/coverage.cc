@@ -34,7 +34,9 @@ void Coverage::take_over(const Device& device) {
   if (!clock.tracks.empty() && clock.tracks[clock.current].reached >= device.stretches.back().reached)
     return;
   clock = {.lost = device.lost, .series = device.series, .is_own = clock.is_own};
-  for (const Stretch& stretch : device.stretches) clock.tracks.push_back({stretch, 0, 0, 0, true});
+  for (const Stretch& stretch : device.stretches) {
+    clock.tracks.emplace_back(stretch).is_at_seam = true;
+  }
   std::ranges::sort(clock.tracks, {}, &Track::first);
   clock.current =
       std::ranges::find(clock.tracks, device.stretches.back().first, &Track::first) - clock.tracks.begin();
@@ -45,7 +47,12 @@ std::vector<Coverage::Device> Coverage::devices() const {
   std::vector<Device> all;
   for (const auto& [id, known] : clocks_) {
     Clock clock = at_end_of_log(known);
-    std::swap(clock.tracks[clock.current], clock.tracks.back());
+    // The connections of a stretch that was left long ago are not handed over.
+    const Stretch current = clock.tracks[clock.current];
+    std::erase_if(clock.tracks, [&](const Track& it) {
+      return it.first == current.first || it.last_row == 0 || it.last_row + kSteadyRecords < rows_;
+    });
+    clock.tracks.emplace_back(current);
     all.push_back({id,
                    clock.series,
                    clock.pace.is_steady() ? clock.pace.longest_step : -1,
@@ -64,6 +71,7 @@ bool Coverage::is_own(uint32_t device) const {
 Coverage::Clock Coverage::at_end_of_log(Clock clock) const {
   if (!clock.is_in_log) return clock;
   if (clock.is_interface && !log_.clock.tracks.empty()) clock = log_.clock;
+  if (lies_before_gap(clock)) cross_gap(clock);
   catch_up(clock);
   Track& track = clock.tracks[clock.current];
   // Each device's rows may lie below those of the last. Their times then do not add up.
@@ -72,7 +80,7 @@ Coverage::Clock Coverage::at_end_of_log(Clock clock) const {
   if (covered > lasted + kWindow) track.reached = std::max(track.last, std::min(track.reached, log_.latest));
   // A log of one moment is an exporter's report on a window, and the next comes a window later.
   track.seam = kMaxSkew + (lasted > kMaxSkew ? std::min(2 * log_.pace.longest_step, lasted) : log_.last_length);
-  if (clock.is_interface) track.seam = std::max(track.seam, kMaxSkew + kWindow);
+  track.seam = std::max(track.seam, clock.is_interface ? kMaxSkew + kWindow : std::min(kWindow, lasted / 2));
   for (Track& it : clock.tracks) {
     it.is_at_seam = true;
     it.gap_row = 0;
@@ -89,7 +97,7 @@ void Coverage::begin_log() {
     if (clock.is_in_log) clock = at_end_of_log(std::move(clock));
   }
   if (clocks_.size() >= kMaxDevices) forget_idle_devices();
-  log_ = {.first_row = rows_ + 1, .first_elapsed = elapsed_, .last_gap = elapsed_};
+  log_ = {.first_row = rows_ + 1, .first_elapsed = elapsed_, .whole_since = elapsed_};
   log_.clock.is_in_log = log_.clock.is_interface = true;
 }
 
@@ -120,12 +128,12 @@ void Coverage::add(const Sighting& record) {
   }
   since_ = track.since;
   reached_ = track.reached;
-  for (size_t loss = 0; loss < lost_.size(); ++loss) {
-    if (is_new && lost_by_any_[loss]) {
-      clock.lost[loss] = std::max(clock.lost[loss], std::optional(std::min(*lost_by_any_[loss], record.end)));
+  for (size_t loss = 0; is_new && loss < lost_.size(); ++loss) {
+    if (lost_by_any_[loss]) {
+      clock.lost[loss] = std::max(clock.lost[loss], std::optional(record.end - (elapsed_ - *lost_by_any_[loss])));
     }
-    lost_[loss] = clock.lost[loss].value_or(INT64_MIN);
   }
+  lost_ = clock.lost;
   log_.earliest = std::min(log_.earliest, record.end);
   log_.latest = std::max(log_.latest, record.end);
   log_.previous = record.end;
@@ -178,16 +186,35 @@ void Coverage::catch_up(Clock& clock) const {
   clock.tracks[clock.current].reached += elapsed_ - std::exchange(clock.elapsed, elapsed_);
 }
 
+bool Coverage::lies_before_gap(const Clock& clock) const {
+  return log_.gap && clock.is_in_log && !clock.tracks.empty() && clock.gap_row < log_.gap->row;
+}
+
+void Coverage::cross_gap(Clock& clock) const {
+  catch_up(clock);
+  const int64_t after = elapsed_ - log_.gap->elapsed;
+  const Stretch before = clock.tracks[clock.current];
+  clock.tracks[clock.current].reached -= after;
+  const int64_t since = before.reached - after + log_.gap->length;
+  Track& track = begin_track(clock, since, since);
+  track.reached += after;
+  clock.pace = {.longest_step = clock.pace.longest_step};
+}
+
 Coverage::Track& Coverage::track_of(Clock& clock, const Sighting& record) {
   const int64_t end = record.end;
   std::vector<Track>& tracks = clock.tracks;
-  if (tracks.empty()) {
-    // A new device was idle since the log's last gap, unless its first record may end a gap.
-    const int64_t idle = elapsed_ - log_.last_gap - kFlowAfterlife;
-    const bool may_end_gap = end > log_.previous + kWindow + 2 * log_.pace.longest_step;
-    return begin_track(clock, end, may_end_gap ? end : end - std::max<int64_t>(idle, 0));
-  }
+  if (tracks.empty()) return first_track(clock, end);
   catch_up(clock);
+  if (lies_before_gap(clock)) {
+    const Track& track = tracks[clock.current];
+    const bool goes_on = clock.pace.is_steady() && end > track.reached && end < track.last + log_.gap->length / 2;
+    if (goes_on) {
+      log_.gap.reset();  // Only the other device's time has jumped.
+    } else if (end > track.reached - (elapsed_ - log_.gap->elapsed)) {
+      cross_gap(clock);
+    }
+  }
   size_t above = tracks.size();
   while (above > 0 && tracks[above - 1].first > end) --above;
   const auto is_in_use = [&](const Track& it) {
@@ -208,10 +235,28 @@ Coverage::Track& Coverage::track_of(Clock& clock, const Sighting& record) {
   return go_on(clock, above - 1, end);
 }
 
+// A new device was idle since the log's last gap, unless its first record ends a gap.
+Coverage::Track& Coverage::first_track(Clock& clock, int64_t end) {
+  const int64_t latest_since = end + kFlowAfterlife - (elapsed_ - (log_.gap ? log_.gap->elapsed : log_.whole_since));
+  const bool is_behind = !clock.is_interface && end + kWindow < log_.latest;
+  Track& track = begin_track(clock, end, is_behind ? latest_since : std::min(end, latest_since));
+  track.latest_since = latest_since;
+  if (end > log_.previous + kWindow + 2 * log_.pace.longest_step) {
+    track.idle_since = std::exchange(track.since, end);
+  }
+  return track;
+}
+
 Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   Track& track = clock.tracks[index];
+  if (const std::optional<int64_t> since = std::exchange(track.idle_since, {})) track.since = *since;
   const int64_t step = end - track.last;
-  const int64_t ahead = end - track.reached;
+  int64_t ahead = end - track.reached;
+  if (clock.pace.is_steady() || clock.is_interface) track.lead = 0;
+  if (ahead > kMaxAnswerTime && ahead <= track.lead && (!track.is_at_seam || log_.goes_on)) {
+    track.since = std::max(track.since, std::min(track.since + ahead, track.latest_since));
+    track.lead -= std::exchange(ahead, 0);
+  }
   // A silence that soon follows another shows that the log has become a quiet one.
   const bool follows_gap = track.gap_row != 0 && (rows_ - track.gap_row <= kSteadyRecords ||
                                                   elapsed_ - track.gap_elapsed <= kWindow);
@@ -219,23 +264,18 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
                           ? ahead > track.seam
                           : log_.pace.is_silence(ahead) && !follows_gap;
   const bool is_silence = !clock.is_interface && clock.pace.is_silence(step);
-  if (is_gap || is_silence) {
-    // A device that often pauses while its log goes on has such pauses.
-    const bool is_alone = ahead < step / 2;
-    const int64_t habit = is_alone ? std::min(step, std::exchange(clock.last_silence, step)) : 0;
-    clock.pace = {.longest_step = std::max(clock.pace.longest_step, habit)};
-    if (!is_alone) log_.last_gap = elapsed_;
-    Track& next = begin_track(clock, end, end);
-    next.gap_row = rows_;
-    next.gap_elapsed = elapsed_;
-    return next;
+  if (is_gap || is_silence) return begin_after_gap(clock, end, step, ahead);
+  if (log_.gap && index < clock.current && step > 0 && clock.tracks[clock.current].last_row == log_.gap->row) {
+    log_.gap.reset();  // One stray record has shown it.
   }
   clock.pace.add(step);
   log_.pace.add(ahead);
   // Too little is known to call it a gap, but the records may come back from there.
   if (ahead > kMaxReportGap) return begin_track(clock, end, track.since);
   if (ahead > 0 && index == clock.current) elapsed_ += ahead;
-  log_.goes_on |= step > 0 && std::exchange(track.is_at_seam, false);
+  if (step > 0 && std::exchange(track.is_at_seam, false) && !std::exchange(log_.goes_on, true)) {
+    log_.whole_since = std::min(log_.whole_since, elapsed_ - (end - track.since));
+  }
   clock.current = index;
   clock.elapsed = elapsed_;
   track.last = std::max(track.last, end);
@@ -244,30 +284,53 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   return track;
 }
 
-Coverage::Track& Coverage::begin_track(Clock& clock, int64_t end, int64_t since) {
+Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t step, int64_t ahead) {
+  // A device that often pauses while its log goes on has such pauses.
+  const bool is_alone = ahead < std::min(step / 2, kWindow);
+  const int64_t habit = is_alone ? std::min(step, std::exchange(clock.last_silence, step)) : 0;
+  clock.pace = {.longest_step = std::max(clock.pace.longest_step, habit)};
+  if (!is_alone) {
+    for (Clock& other : std::views::values(clocks_)) {
+      if (&other != &clock && lies_before_gap(other)) cross_gap(other);
+    }
+    log_.gap = {rows_, elapsed_, ahead};
+  }
+  Track& track = begin_track(clock, end, end);
+  track.gap_row = rows_;
+  track.gap_elapsed = elapsed_;
+  return track;
+}
+
+Coverage::Track& Coverage::begin_track(Clock& clock, int64_t end, int64_t since) const {
   std::vector<Track>& tracks = clock.tracks;
   if (tracks.size() == kMaxTracks) {
     tracks.erase(std::ranges::min_element(tracks, {}, &Track::last_row));
   }
   const auto place = std::ranges::upper_bound(tracks, end, {}, &Track::first);
   clock.current = place - tracks.begin();
+  clock.gap_row = rows_;
   clock.elapsed = elapsed_;
-  return *tracks.insert(place, {{end, since, end, end}, rows_});
+  return *tracks.insert(place, {{end, since, end, end, 0, kFlowAfterlife, since + kFlowAfterlife}, rows_});
 }
 
+void Coverage::lose_until(Loss loss, int64_t until) { lose(loss, 0, until); }
+void Coverage::lose_older(Loss loss, int64_t age) { lose(loss, std::max<int64_t>(age, 0), INT64_MAX); }
+
 // No device has lost what lies ahead of its own clock.
-void Coverage::lose(Loss loss, int64_t until) {
-  const auto index = static_cast<size_t>(loss);
-  if (lost_by_any_[index] == until) return;
-  lost_by_any_[index] = until;
+void Coverage::lose(Loss loss, int64_t age, int64_t until) {
+  const auto raise = [&](Losses& losses, int64_t time) {
+    std::optional<int64_t>& latest = losses[static_cast<size_t>(loss)];
+    latest = std::max(latest, std::optional(time));
+  };
   const auto note = [&](Clock& clock) {
     if (clock.tracks.empty()) return;
-    const int64_t latest = std::ranges::max(clock.tracks, {}, &Track::last).last;
-    clock.lost[index] = std::max(clock.lost[index], std::optional(std::min(until, latest)));
+    if (clock.is_in_log) catch_up(clock);
+    raise(clock.lost, std::min(until, clock.tracks[clock.current].reached - age));
   };
   std::ranges::for_each(std::views::values(clocks_), note);
   note(log_.clock);
-  lost_[index] = std::max(lost_[index], std::min(until, reached_));
+  raise(lost_, std::min(until, reached_ - age));
+  raise(lost_by_any_, elapsed_ - std::max(age, reached_ - std::min(until, reached_)));
 }
 
 std::optional<int64_t> Coverage::time_of(uint32_t device) const {

@@ -22,8 +22,10 @@ class Coverage {
  public:
   static constexpr size_t kMaxDevices = 1 << 12;  // Any further ones share a clock.
 
-  // What a reader has had no room for.
-  enum class Loss : uint8_t { kRecords, kClosed, kOpen };
+  // What a reader has had no room for: any records, TCP connections that are closed or open, or
+  // connections that another router may yet report.
+  enum class Loss : uint8_t { kRecords, kClosed, kOpen, kCopied };
+  using Losses = std::array<std::optional<int64_t>, 4>;  // For each, the latest end.
 
   // Records of one device that follow each other with no gap. All times are of their ends.
   struct Stretch {
@@ -32,6 +34,11 @@ class Coverage {
     int64_t last = 0;
     int64_t reached = 0;  // It is later than `last` if the log went on while the device was idle.
     int64_t seam = 0;     // The pause after its last log that cannot hide another.
+
+    // Its records so far may all have waited in their exporter. Then a prompt one lies up to `lead`
+    // ahead of them, and shows that `since` is later, up to `latest_since`.
+    int64_t lead = 0;
+    int64_t latest_since = 0;
   };
 
   // What a later reader needs to know of a device. A stored format.
@@ -39,7 +46,7 @@ class Coverage {
     uint32_t id = 0;
     uint32_t series = 0;  // It is equal for devices that share their logs.
     int64_t longest_step = -1;  // Between its records, or -1 if too few have shown that.
-    std::array<std::optional<int64_t>, 3> lost;  // For each Loss, the latest end.
+    Losses lost;
     std::vector<Stretch> stretches;              // The one in use comes last.
   };
 
@@ -54,17 +61,23 @@ class Coverage {
   void begin_log();
   void add(const Sighting& record);
 
-  // It has forgotten some connections that had ended by then, by some device's clock.
-  void lose(Loss loss, int64_t until);
+  // It has forgotten some connections that had ended by then, by the clock of an unknown device.
+  void lose_until(Loss loss, int64_t until);
+
+  // The same for some that had ended so long before their own device's time.
+  void lose_older(Loss loss, int64_t age);
 
   // For the device of the last record: whether a record that ended then may be out of sight, whether
   // a connection that ended then may be forgotten, and the time that the device has reached.
   bool may_lack(int64_t time) const { return time <= since_ || has_lost(Loss::kRecords, time); }
   bool has_lost(Loss loss, int64_t time) const { return time <= lost_[static_cast<size_t>(loss)]; }
+  int64_t since() const { return since_; }
   int64_t reached() const { return reached_; }
 
   // Nothing for a device that is not its own, or whose last record may have a wrong time.
   std::optional<int64_t> time_of(uint32_t device) const;
+
+  int64_t elapsed_in_log() const { return elapsed_ - log_.first_elapsed; }
 
   // The time that the logs have covered. It never falls, and no clock's error adds to it.
   int64_t elapsed() const { return elapsed_; }
@@ -90,6 +103,7 @@ class Coverage {
     uint64_t last_row = 0;
     uint64_t gap_row = 0;  // These two say when a gap began it, if one did.
     int64_t gap_elapsed = 0;
+    std::optional<int64_t> idle_since;  // What `since` is, unless its first record ended a gap.
     bool is_at_seam = false;  // The log in hand has not yet gone on with it.
   };
 
@@ -99,20 +113,29 @@ class Coverage {
     std::vector<Track> tracks;  // In order of `first`.
     size_t current = 0;
     int64_t elapsed = 0;  // When the current track's `reached` was brought up to date.
+    uint64_t gap_row = 0;  // It has crossed the gaps down to this row.
     Pace pace;
     int64_t last_silence = 0;
-    std::array<std::optional<int64_t>, 3> lost;
+    Losses lost;
     uint32_t series = 0;
     bool is_in_log = false;  // It has had a record in the log in hand, or shares its logs.
     bool is_own = false;     // The same for any log of this reader.
     bool is_interface = false;  // Its records go to the log's own clock.
   };
 
+  // One device has shown it. The others cross it at their next record.
+  struct Gap {
+    uint64_t row = 0;
+    int64_t elapsed = 0;
+    int64_t length = 0;
+  };
+
   struct Log {
     uint64_t first_row = 0;
     int64_t first_elapsed = 0;
-    int64_t last_gap = 0;  // This is a value of `elapsed_`, and the next four are ends.
-    int64_t first = 0;
+    int64_t whole_since = 0;  // In elapsed time.
+    std::optional<Gap> gap;  // Its last.
+    int64_t first = 0;  // This and the next three are ends.
     int64_t earliest = 0;
     int64_t latest = 0;
     int64_t previous = 0;
@@ -133,22 +156,27 @@ class Coverage {
   void join_series(Clock& clock);
   void note_descent(int64_t end);
   Track& track_of(Clock& clock, const Sighting& record);
+  Track& first_track(Clock& clock, int64_t end);
   Track& go_on(Clock& clock, size_t index, int64_t end);
-  Track& begin_track(Clock& clock, int64_t end, int64_t since);
+  Track& begin_track(Clock& clock, int64_t end, int64_t since) const;
+  Track& begin_after_gap(Clock& clock, int64_t end, int64_t step, int64_t ahead);
+  bool lies_before_gap(const Clock& clock) const;
+  void cross_gap(Clock& clock) const;
   void catch_up(Clock& clock) const;
   Clock at_end_of_log(Clock clock) const;
   void forget_idle_devices();
+  void lose(Loss loss, int64_t age, int64_t until);
 
   absl::flat_hash_map<uint32_t, Clock> clocks_;
   Log log_;
   uint64_t rows_ = 0;
   int64_t elapsed_ = 0;
-  std::array<std::optional<int64_t>, 3> lost_by_any_;
+  Losses lost_by_any_;  // In elapsed time, for devices that are yet to show.
 
   // These are for the last record.
   int64_t since_ = INT64_MAX;
   int64_t reached_ = 0;
-  std::array<int64_t, 3> lost_{};
+  Losses lost_;
 };
 
 }  // namespace tidecp::parsers

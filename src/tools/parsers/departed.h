@@ -26,7 +26,7 @@ class Departed {
  public:
   explicit Departed(size_t max_size) : max_size_(max_size) {}
 
-  // The connection's last record had ended by `end`.
+  // The connection's last record had come by `end`, by any clock that forget_until() shares.
   void add(const Start& start, int64_t end);
 
   // Whether another observer saw the same connection begin within `skew` of that time.

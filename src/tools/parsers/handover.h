@@ -61,7 +61,10 @@ struct Handover {
   Open open;
   std::vector<Ended> ended;
   wire::Added<std::vector<Coverage::Device>> devices;
-  wire::Added<std::optional<int64_t>> last_ack_lag;  // These two are as in a Past.
+  wire::Added<int64_t> lasted;  // The time that the last log covered.
+  wire::Added<int64_t> longest_lag;  // This and the rest are as in a Past.
+  wire::Added<bool> has_last_acks;
+  wire::Added<bool> has_copies;
   wire::Added<bool> dates_sessions;
 };
 

@@ -32,32 +32,53 @@ std::optional<Loss> loss_of(const Connection& connection) {
   return is_open(connection) ? std::optional(Loss::kOpen) : std::nullopt;
 }
 
-// The latest end among forgotten connections, for each Loss.
-struct Losses : std::array<std::optional<int64_t>, 3> {
-  void add(std::optional<Loss> loss, const Connection& connection) {
-    if (!loss) return;
-    std::optional<int64_t>& latest = at(static_cast<size_t>(*loss));
-    latest = std::max(latest, std::optional(connection.end()));
-  }
-
-  void tell(Coverage& coverage) const {
-    for (size_t loss = 0; loss < size(); ++loss) {
-      if (const std::optional<int64_t> end = at(loss)) coverage.lose(static_cast<Loss>(loss), *end);
-    }
-  }
-};
-
 uint64_t aside_key(uint64_t ends, bool client_is_first, int64_t start) {
   return hash(Key{ends, static_cast<uint64_t>(start / kMaxSkew)}, client_is_first);
 }
 
 }  // namespace
 
+// Gathers when forgotten connections had ended, each by its own device's clock.
+class Past::Forgetting {
+ public:
+  explicit Forgetting(const Past& past) {
+    for (const auto& [observer, device] : past.devices_) {
+      if (const std::optional<int64_t> now = past.coverage_.time_of(device)) nows_[observer] = *now;
+    }
+  }
+
+  std::optional<int64_t> now_for(const Connection& connection) const {
+    const auto now = nows_.find(connection.observer);
+    return now != nows_.end() ? std::optional(now->second) : std::nullopt;
+  }
+
+  void add(std::optional<Loss> loss, const Connection& connection) {
+    if (!loss) return;
+    const std::optional<int64_t> now = now_for(connection);
+    std::optional<int64_t>& latest = (now ? before_now_ : ends_)[static_cast<size_t>(*loss)];
+    latest = std::max(latest, std::optional(connection.end() - now.value_or(0)));
+  }
+
+  void tell(Coverage& coverage) const {
+    for (size_t at = 0; at < ends_.size(); ++at) {
+      if (const std::optional<int64_t> end = ends_[at]) coverage.lose_until(static_cast<Loss>(at), *end);
+      if (const std::optional<int64_t> end = before_now_[at]) coverage.lose_older(static_cast<Loss>(at), -*end);
+    }
+  }
+
+ private:
+  absl::flat_hash_map<uint16_t, int64_t> nows_;  // By observer.
+  Coverage::Losses ends_;        // Of those whose device's time is not known.
+  Coverage::Losses before_now_;  // Of the others, less that time.
+};
+
 void Past::take_over(const Handover& handover) {
   has_begins_ |= handover.has_begins;
   if (handover.last_log != 0) last_log_ = handover.last_log;
+  has_copies_ |= handover.has_copies.value;
   dates_sessions_ |= handover.dates_sessions.value;
-  last_ack_lag_ = std::max(last_ack_lag_, handover.last_ack_lag.value);
+  longest_lag_ = std::max(longest_lag_, handover.longest_lag.value);
+  has_last_acks_ |= handover.has_last_acks.value;
   for (const auto& [ends, connection] : handover.open.all) merge(ends, connection);
   Loan& loan = loans_.emplace_back(rows_);
   for (const Coverage::Device& device : handover.devices.value) {
@@ -83,8 +104,8 @@ Past::Need Past::need_of(const Connection& it, int64_t now) const {
   const bool is_due = is_open(it) && !is_begun &&
                       silent <= (it.is_tcp || it.has_reports ? kMaxSilence : kMaxReportGap);
   if (is_due) return Need::kOpen;
-  const int64_t lag = loss_of(it) == Loss::kClosed ? last_ack_lag_.value_or(0) : 0;
-  return silent <= kMaxAnswerTime + lag ? Need::kRecent : Need::kNone;
+  const bool may_have_late_record = has_copies_ || (has_last_acks_ && loss_of(it) == Loss::kClosed);
+  return silent <= kMaxAnswerTime + (may_have_late_record ? longest_lag_ : 0) ? Need::kRecent : Need::kNone;
 }
 
 // Such a handover stays in the cluster, so what it has brought is not handed on.
@@ -101,32 +122,30 @@ Handover Past::hand_over(const Span& log) const {
     if (!are_foreign.back()) inherited.insert(loan.devices.begin(), loan.devices.end());
   }
   const int64_t usual_now = log.surely_reached();
-  absl::flat_hash_map<uint16_t, int64_t> nows;
-  for (const auto& [observer, device] : devices_) {
-    nows[observer] = coverage_.time_of(device).value_or(usual_now);
-  }
-
-  Losses losses;
+  Forgetting losses(*this);
   std::array<std::vector<std::pair<uint64_t, Connection>>, 3> lists;  // By need.
   for (const auto& [ends, it] : connections_) {
     const auto loan = std::ranges::lower_bound(loans_, uint64_t{it.row}, {}, &Loan::last_row);
     if (loan != loans_.end() && are_foreign[loan - loans_.begin()]) continue;
-    const auto now = nows.find(it.observer);
-    const Need need = need_of(it, now != nows.end() ? now->second : usual_now);
+    const std::optional<int64_t> now = losses.now_for(it);
+    // After a late log, some may be of the very log that will ask.
+    if (now && it.start > *now + kFlowAfterlife) continue;
+    const Need need = need_of(it, now.value_or(usual_now));
     if (need != Need::kNone) {
       lists[static_cast<size_t>(need)].emplace_back(ends, it);
-    } else if (it.unended > 0 || it.phase == Phase::kBegin) {
-      losses.add(Loss::kRecords, it);
-    } else if (loss_of(it) == Loss::kClosed) {
-      losses.add(Loss::kClosed, it);
+      continue;
     }
+    if (it.unended > 0 || it.phase == Phase::kBegin) losses.add(Loss::kRecords, it);
+    if (loss_of(it) == Loss::kClosed) losses.add(Loss::kClosed, it);
+    losses.add(Loss::kCopied, it);
   }
   Handover handover{.starts = other_runs_.own(),
                     .has_begins = has_begins_,
                     .last_log = last_log_,
-                    .last_ack_lag = {last_ack_lag_}, .dates_sessions = {dates_sessions_}};
+                    .lasted = {coverage_.elapsed_in_log()},
+                    .longest_lag = {longest_lag_}, .has_last_acks = {has_last_acks_}, .has_copies = {has_copies_}, .dates_sessions = {dates_sessions_}};
   for (auto& list : lists) {
-    const size_t most = &list == &lists.back() && !has_last_acks() ? kTellingRows : list.size();
+    const size_t most = &list == &lists.back() && !has_last_acks_ && !has_copies_ ? kTellingRows : list.size();
     const size_t room = limits_.handed_over - handover.open.all.size();
     const auto end = list.begin() + static_cast<ptrdiff_t>(std::min({list.size(), most, room}));
     std::ranges::nth_element(list, end, std::greater(), [](const auto& it) {
@@ -136,6 +155,7 @@ Handover Past::hand_over(const Span& log) const {
     for (const auto& [ends, it] : std::ranges::subrange(end, list.end())) {
       if (&list == &lists.front()) losses.add(Loss::kRecords, it);
       losses.add(loss_of(it), it);
+      if (&list == &lists.back()) losses.add(Loss::kCopied, it);
     }
   }
   Coverage coverage = coverage_;
@@ -152,33 +172,37 @@ Handover Past::hand_over(const Span& log) const {
 uint32_t Past::begin_log(uint32_t name, const Sighting& first) {
   log_first_ = first.end;
   coverage_.begin_log();
-  departed_.forget_until(log_first_ - kFlowAfterlife);
+  if (keeps_ended_) departed_.forget_until(log_first_ - kFlowAfterlife);
   return std::exchange(last_log_, name);
 }
 
 void Past::next_row(const Sighting& record) {
   ++rows_;
   ++records_;
-  devices_[record.observer] = record.device;
+  uint32_t& device = devices_.try_emplace(record.observer, record.device).first->second;
+  if (device != record.device) device = 0;
   has_begins_ |= record.phase == Phase::kBegin;
   has_ends_ |= record.phase == Phase::kEnd;
   dates_sessions_ |= record.phase == Phase::kEnd && record.has_start && record.end > record.start;
   has_both_ways_ |= record.shows_both_ways;
   note_idle(record);
+  longest_lag_ = std::clamp(coverage_.reached() - record.end, longest_lag_, kFlowAfterlife);
 }
 
 void Past::note_idle(const Sighting& record) {
   groups_ |= uint64_t{1} << group_of(record);
   coverage_.add(record);
+  const int64_t now = coverage_.elapsed();
+  if (!milestones_.empty() && now < milestones_.back().first + kMaxSkew) return;
+  milestones_.emplace_back(now, rows_);
+  while (milestones_.size() > 1 && milestones_[1].first + kFlowAfterlife < now) milestones_.pop_front();
 }
 
 void Past::note_further(const Connection& connection, const Sighting& record) {
-  const int64_t lag = coverage_.reached() - record.end;
-  if (connection.is_closed() && midway_of(record) == Midway::kPerhaps) {
-    last_ack_lag_ = std::clamp(lag, last_ack_lag_.value_or(0), kFlowAfterlife);
-  }
+  has_last_acks_ = has_last_acks_ || (connection.is_closed() && midway_of(record) == Midway::kPerhaps);
+  has_copies_ |= record.observer != connection.observer;
   dates_sessions_ |= connection.phase == Phase::kBegin && record.phase == Phase::kEnd &&
-                     record.start == connection.start && lag > kMaxSkew;
+                     record.start == connection.start && coverage_.reached() > record.end + kMaxSkew;
 }
 
 void Past::note_ended(const Handover::Ended& ended) {
@@ -251,12 +275,12 @@ Connection* Past::find(uint64_t ends) {
 }
 
 Connection& Past::put(uint64_t ends, const Connection& connection) {
-  if (connections_.size() >= room_) forget_oldest(connection.start);
+  if (connections_.size() >= room_) forget_oldest();
   return connections_.insert_or_assign(ends, connection).first->second;
 }
 
 // Open connections have a share of their own, so that a flood of short ones cannot push them out.
-void Past::forget_oldest(int64_t now) {
+void Past::forget_oldest() {
   std::array<std::vector<uint64_t>, 2> rows;
   for (const auto& [ends, connection] : connections_) {
     rows[is_open(connection)].push_back(connection.row);
@@ -272,17 +296,19 @@ void Past::forget_oldest(int64_t now) {
     oldest_kept[open] = *oldest;
   }
   // Another router's copy comes in the next file, or after its own idle timeout.
-  const int64_t earliest_copy = (keeps_ended_ ? log_first_ : now) - kFlowAfterlife;
-  const bool may_have_copies = keeps_ended_ || devices_.size() > 1;
-  departed_.forget_until(std::min(earliest_copy, std::exchange(earliest_copy_, earliest_copy)));
-  Losses losses;
+  const auto awaits_copy = [&](const Connection& it) {
+    return keeps_ended_ ? it.end() + kFlowAfterlife > log_first_
+                        : devices_.size() > 1 && it.row >= milestones_.front().second;
+  };
+  if (!keeps_ended_) departed_.forget_until(coverage_.elapsed() - kFlowAfterlife);
+  Forgetting losses(*this);
   absl::erase_if(connections_, [&](const auto& it) {
     const Connection& connection = it.second;
     if (connection.row >= oldest_kept[is_open(connection)]) return false;
-    if (may_have_copies && connection.end() > earliest_copy) {
+    if (awaits_copy(connection)) {
       for (const int64_t start : {connection.earliest(), connection.start}) {
         departed_.add({it.first, start, connection.observer, connection.client_is_first},
-                      connection.end());
+keeps_ended_ ? connection.end() : coverage_.elapsed());
       }
     }
     if (is_open(connection)) losses.add(Loss::kRecords, connection);

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+
 #include "tools/parsers/limits.h"
 #include "tools/parsers/other_runs.h"
 #include "tools/parsers/span.h"
@@ -58,19 +60,30 @@ class Past {
     return coverage_.has_lost(Coverage::Loss::kOpen, record.start - kMaxSilence);
   }
 
-  // The same for one that had just closed, and is forgotten or out of sight.
+  // The same for one that had just closed.
   bool may_lack_closed(const Sighting& record) const {
-    const int64_t closed = record.start - kMaxPacketGap;
-    return may_lack(closed) || coverage_.has_lost(Coverage::Loss::kClosed, closed);
+    return is_scattered_ || coverage_.has_lost(Coverage::Loss::kClosed, record.start - kMaxPacketGap);
   }
 
-  // Whether the exporter gives the last ACK of a closed connection a record of its own.
-  bool has_last_acks() const { return last_ack_lag_.has_value(); }
+  // The same for a start that may be a copy of another observer's.
+  bool may_lack_copy(const Start& start) const {
+    return departed_.may_lack_copy(start) ||
+           (has_copies_ && devices_.size() > 1 && coverage_.has_lost(Coverage::Loss::kCopied, start.time - kMaxSkew));
+  }
+
+  // Whether a bare ACK may well be the last of a connection. In a tiny log it is a probe.
+  bool may_have_last_acks() const { return has_last_acks_ || records_ > (has_pairs() ? kTellingRows / 8 : kTellingRows); }
+
+  // The longest that a record has waited in its exporter.
+  int64_t longest_lag() const { return longest_lag_; }
+
+  // For the first record of another observer's copy.
+  void note_copy() { has_copies_ = true; }
 
   // Whether the end of a session has the time of its beginning. NetFlow's events may have their own.
   bool dates_sessions() const { return dates_sessions_; }
 
-  // Learns these two from a record that goes on with a connection.
+  // Learns these from a record that goes on with a connection.
   void note_further(const Connection& connection, const Sighting& record);
 
   void prefetch(uint64_t ends) const { connections_.prefetch(ends); }
@@ -128,7 +141,7 @@ class Past {
   bool has_both_ways() const { return has_both_ways_; }
 
   // A record has come after a later one that ended then, so others may be yet to come.
-  void note_disorder(int64_t until) { coverage_.lose(Coverage::Loss::kRecords, until); }
+  void note_disorder(int64_t until) { coverage_.lose_until(Coverage::Loss::kRecords, until); }
 
   // Whether most records have had an opposite, so that a lone one stands out.
   bool has_pairs() const { return 2 * (2 * pairs_) >= records_; }
@@ -154,17 +167,20 @@ class Past {
     std::vector<uint32_t> devices;
   };
 
+  class Forgetting;
+
   Need need_of(const Connection& connection, int64_t now) const;
   bool is_foreign(const Loan& loan) const;
   void merge(uint64_t ends, Connection connection);
-  void forget_oldest(int64_t now);
+  void forget_oldest();
 
   const Limits limits_;
   size_t room_;  // At this size it forgets some.
   absl::flat_hash_map<uint64_t, Connection> connections_;
   absl::flat_hash_map<uint64_t, Handover::Ended> ended_;
-  absl::flat_hash_map<uint16_t, uint32_t> devices_;  // By observer.
+  absl::flat_hash_map<uint16_t, uint32_t> devices_;  // By observer, or 0 if it has several.
   std::vector<Loan> loans_;
+  std::deque<std::pair<int64_t, uint64_t>> milestones_;  // Elapsed times of the last minutes, and `rows_` then.
   Coverage coverage_;
   Volleys volleys_;
   Departed departed_;
@@ -177,13 +193,14 @@ class Past {
   uint64_t groups_ = 0;
   uint32_t last_log_ = 0;
   int64_t log_first_ = 0;  // The end of the first record of the log in hand.
-  std::optional<int64_t> last_ack_lag_;  // The longest that such a record has waited in its exporter.
-  int64_t earliest_copy_ = 0;  // At the last forgetting. One wrong time must not empty `departed_`.
+  int64_t longest_lag_ = 0;
   int64_t longest_cut_ = 0;
   int64_t paired_ = 0;
   int64_t unpaired_ = 0;
   bool has_begins_ = false;
   bool has_ends_ = false;
+  bool has_last_acks_ = false;  // They have records of their own.
+  bool has_copies_ = false;
   bool dates_sessions_ = false;
   bool has_both_ways_ = false;
   bool is_scattered_ = false;

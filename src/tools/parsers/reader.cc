@@ -24,9 +24,7 @@ Reader::Reader(const Options& options, Setup setup)
       format_(format_for({}, header_, options)),
       connections_(std::move(setup.past),
                    {.recall =
-                        [this, recall = std::move(setup.recall)](const Span& start) {
-                          return recall ? recall(start, header_) : std::vector<Handover>();
-                        },
+setup.recall ? [this, recall = setup.recall](const Span& start) { return recall(start, header_); } : decltype(Connections::Setup::recall)(),
                     .has_begins = [this, ask = std::move(setup.has_begins)](
                                       const Sighting& end) { return ask && ask(end, header_); },
                     .counted_late = [this, ask = std::move(setup.counted_late)](
@@ -222,7 +220,7 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
   complaints_.flush();
   if (!has_format_) has_format_ = format_->doubt().empty() && row.kind != Kind::kOther;
   if (row.kind != Kind::kEntry) {
-    if (row.kind == Kind::kZero && row.sighting) connections_.add_idle(*row.sighting);
+    if (row.kind == Kind::kZero && row.sighting) connections_.add(row, {.record = index}, lines_, out.flows);
     ++(row.kind == Kind::kPortless ? tally_.portless
        : row.kind == Kind::kOther  ? tally_.others
        : row.kind == Kind::kRepeat ? tally_.repeats
@@ -233,14 +231,17 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
     // The rows of a JSON array are equal whether or not a comma follows them.
     row.sighting->text = checksum(text.substr(0, text.find_last_not_of(",] \r") + 1));
   }
-  const bool gave_reply = connections_.gave_reply();
-  connections_.add(row, {row.cell, row.count, row.seconds, index}, out.flows);
-  if (connections_.gave_reply() && !gave_reply) {
+  connections_.add(row, {row.cell, row.count, row.seconds, index}, lines_, out.flows);
+}
+
+std::vector<std::string> Reader::take_faults() {
+  if (const std::optional<uint64_t> line = connections_.take_late_request()) {
     faults_.push_back(fmt::format(
         "{} shows that replies have rows of their own, and some above it were taken for "
         "connections; give --one-way for this exporter's logs",
-        lines_ > 0 ? fmt::format("line {}", lines_) : "a row"));
+        *line > 0 ? fmt::format("line {}", *line) : "a row"));
   }
+  return std::exchange(faults_, {});
 }
 
 void Reader::take_nothing(std::string_view line) {

@@ -79,7 +79,7 @@ class Reader {
   Row peek(std::string_view line) const;
 
   // The reasons why the log must fail, although the rest of it is read. Each is given once.
-  std::vector<std::string> take_faults() { return std::exchange(faults_, {}); }
+  std::vector<std::string> take_faults();
 
   // For the next log of the series. Null if no row so far could bear on another.
   const std::shared_ptr<Past>& past() const { return connections_.past(); }

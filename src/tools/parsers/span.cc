@@ -2,46 +2,81 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
+#include <vector>
 
 #include "base/key.h"
 
 namespace tidecp::parsers {
+
+// Records that lie side by side were written at one time. The busiest device gives the clock.
+void Span::align(std::span<Span> spans) {
+  std::map<uint32_t, std::vector<Sample>> samples;  // By device, once for each of its records.
+  for (const Span& span : spans) {
+    if (span.first_record_.has_windows) continue;
+    for (const Sample sample : {span.top(), span.bottom()}) {
+      for (const Times& it : sample) samples[it.device].push_back(sample);
+    }
+  }
+  std::vector<uint32_t> devices;
+  for (const auto& [device, own] : samples) devices.push_back(device);
+  std::ranges::stable_sort(devices, std::greater(), [&](uint32_t it) { return samples[it].size(); });
+  std::map<uint32_t, int64_t> shifts;
+  for (const uint32_t device : devices) {
+    std::vector<int64_t> leads;
+    for (const Sample sample : samples[device]) {
+      std::optional<int64_t> own;
+      std::optional<int64_t> others;
+      for (const Times& it : sample) {
+        if (it.device == device) own = std::max(own, std::optional(it.end));
+        if (shifts.contains(it.device)) others = std::max(others, std::optional(it.end + shifts[it.device]));
+      }
+      if (own && others) leads.push_back(*others - *own);
+    }
+    std::ranges::sort(leads);
+    shifts[device] = leads.empty() ? 0 : leads[(leads.size() - 1) / 2];
+  }
+  for (Span& span : spans) {
+    for (const std::span<Times> sample : {std::span<Times>(span.top_), std::span<Times>(span.bottom_)}) {
+      for (Times& it : sample) it = {it.start + shifts[it.device], it.end + shifts[it.device], it.device};
+    }
+  }
+}
 
 void Span::add(const Sighting& record, uint64_t ends) {
   if (records_ == 0) {
     first_record_ = record;
     name_ = hash(Key{ends, static_cast<uint64_t>(record.end)}, record.router) | 1;
   }
-  if (records_ < kSample) first_ends_[records_] = record.end;
-  last_starts_[records_ % kSample] = record.start;
-  last_ends_[records_ % kSample] = record.end;
+  const Times times{record.start, record.end, record.device};
+  if (records_ < kSample) top_[records_] = times;
+  bottom_[records_ % kSample] = bottom_[records_ % kSample + kSample] = times;
   ++records_;
 }
 
-int64_t Span::first() const { return latest(first_ends_, false); }
-int64_t Span::last() const { return latest(last_starts_, true); }
-int64_t Span::last_end() const { return latest(last_ends_, true); }
+int64_t Span::first() const { return latest(top(), &Times::end); }
+int64_t Span::last() const { return latest(bottom(), &Times::start); }
+int64_t Span::last_end() const { return latest(bottom(), &Times::end); }
+
+std::optional<int64_t> Span::first_of(uint32_t device) const {
+  std::vector<Times> own;
+  std::ranges::copy_if(top(), std::back_inserter(own), [&](const Times& it) { return it.device == device; });
+  return own.empty() ? std::nullopt : std::optional(latest(own, &Times::end));
+}
 
 int64_t Span::surely_reached() const {
-  int64_t earliest = last_end();
-  for (uint64_t at = records_ - sample_size(); at < records_; ++at) {
-    earliest = std::min(earliest, last_ends_[at % kSample]);
-  }
-  return earliest;
+  return is_empty() ? 0 : std::ranges::min(bottom(), {}, &Times::end).end;
 }
 
 // An eighth of a short log.
 size_t Span::sample_size() const { return std::min<uint64_t>((records_ + 7) / 8, kSample); }
 
 // The latest time of a full sample may be a stray one.
-int64_t Span::latest(const Times& times, bool is_at_end) const {
-  if (records_ == 0) return 0;
-  const size_t size = sample_size();
-  const uint64_t from = is_at_end ? records_ - size : 0;
-  Times sample{};
-  for (size_t i = 0; i < size; ++i) sample[i] = times[(from + i) % kSample];
-  std::ranges::sort(sample, std::greater());
-  return sample[size == kSample ? 1 : 0];
+int64_t Span::latest(Sample sample, int64_t Times::* time) {
+  std::array<int64_t, kSample> times{};
+  std::ranges::transform(sample, times.begin(), time);
+  std::ranges::sort(times, std::greater());
+  return times[sample.size() == kSample ? 1 : 0];
 }
 
 }  // namespace tidecp::parsers

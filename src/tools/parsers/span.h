@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <optional>
+#include <span>
 
 #include "tools/parsers/sighting.h"
 
@@ -10,6 +12,12 @@ namespace tidecp::parsers {
 // written after its end, and a lasting flow may have begun long before that.
 class Span {
  public:
+  // So many records show when a log begins.
+  static constexpr uint64_t kOpeningRecords = 128;
+
+  // Shifts the times of devices that share some of these logs, so that all go by one clock.
+  static void align(std::span<Span> spans);
+
   // `ends` is the key of the record's connection.
   void add(const Sighting& record, uint64_t ends);
 
@@ -23,6 +31,9 @@ class Span {
   int64_t first() const;
   int64_t last() const;
 
+  // The former by one device's clock, if that has some of those records.
+  std::optional<int64_t> first_of(uint32_t device) const;
+
   // The time at which its last records had ended.
   int64_t last_end() const;
 
@@ -30,18 +41,25 @@ class Span {
   int64_t surely_reached() const;
 
  private:
-  static constexpr size_t kSample = 16;
-  using Times = std::array<int64_t, kSample>;
+  static constexpr size_t kSample = kOpeningRecords / 8;
+
+  struct Times {
+    int64_t start = 0;
+    int64_t end = 0;
+    uint32_t device = 0;
+  };
+  using Sample = std::span<const Times>;
 
   size_t sample_size() const;
-  int64_t latest(const Times& times, bool is_at_end) const;
+  Sample top() const { return Sample(top_).first(sample_size()); }
+  Sample bottom() const { return Sample(bottom_).subspan(records_ % kSample, kSample).last(sample_size()); }
+  static int64_t latest(Sample sample, int64_t Times::* time);
 
   Sighting first_record_;
   uint32_t name_ = 0;
   uint64_t records_ = 0;
-  Times first_ends_{};
-  Times last_starts_{};  // This and the next are rings.
-  Times last_ends_{};
+  std::array<Times, kSample> top_;
+  std::array<Times, 2 * kSample> bottom_;  // A ring, twice in a row.
 };
 
 }  // namespace tidecp::parsers

@@ -22,9 +22,9 @@ constexpr size_t kMaxOpenRuns = 1024;
 
 // A log may have its newest rows first.
 Times times_of(const LogFile& file) {
-  const int64_t first = file.span.first();
-  if (file.span.last_end() + kMaxDisorder < first) return {file.span.last_end(), first};
-  return {first, std::max(first, file.span.last())};
+  const int64_t first = file.timeline.first();
+  if (file.timeline.last_end() + kMaxDisorder < first) return {file.timeline.last_end(), first};
+  return {first, std::max(first, file.timeline.last())};
 }
 
 bool overlap(Times one, Times other, int64_t disorder) {
@@ -44,8 +44,8 @@ bool coincide(Times one, Times other) {
 struct Outline {
   explicit Outline(const LogFile& file) : times(times_of(file)), sure(times), log(file.file.log) {
     // That is the wrong end of a log that has its newest rows first.
-    if (times.first == file.span.first()) {
-      sure.last = std::clamp(file.span.surely_reached(), times.first, times.last);
+    if (times.first == file.timeline.first()) {
+      sure.last = std::clamp(file.timeline.surely_reached(), times.first, times.last);
     }
     std::ranges::copy_if(log, std::back_inserter(letters), absl::ascii_isalpha);
   }
@@ -128,7 +128,7 @@ auto order_by_name(const Watched& file) {
 // Logs of different kinds share no memory. What an unknown exporter's rows show of its habits holds
 // only under its own header.
 uint64_t kind_of(const LogFile& file) {
-  const parsers::Sighting& record = file.span.first_record();
+  const parsers::Sighting& record = file.timeline.first_record();
   return checksum(record.unit == parsers::Unit::kUnknown ? file.header : "",
                   2 * static_cast<uint64_t>(record.unit) + record.names_observer);
 }
@@ -258,7 +258,7 @@ std::vector<Chain> chains_of(std::span<const LogFile* const> files) {
     std::ranges::sort(logs, {}, [](const Copies& it) {
       const auto [first, last] = times_of(*it.back());
       return std::tuple(first / parsers::kSecond,
-                        std::max(last, it.back()->span.last_end()) / parsers::kSecond,
+                        std::max(last, it.back()->timeline.last_end()) / parsers::kSecond,
                         order_by_name(it.back()->file));
     });
     if (logs.front().front()->span.first_record().names_observer || !has_concurrent_logs(logs)) {

@@ -26,6 +26,8 @@ struct LogFile {
   std::string header;  // That of its first records.
   void measure(const parsers::Options& options);
 
+  parsers::Span timeline;  // The same as `span`, by the clock that Series::arrange() has chosen.
+
   // For syslog whose dates name no year.
   struct Dates {
     std::optional<parsers::LogDate> before;  // What they go on from.

@@ -4,7 +4,6 @@
 
 #include <deque>
 #include <future>
-#include <ranges>
 
 #include "base/bytes.h"
 #include "tools/ingest/series/chains.h"
@@ -28,14 +27,22 @@ struct Roster::Head {
   uint64_t pages = 0;
   Bytes text;  // The first of those bytes.
 
-  // A few of its feed's devices, in order. Release 0.8.0 wrote none.
-  wire::Added<std::vector<uint32_t>> devices;
+  // A few of its feed's devices, each with the time at which the log ended by its own clock. Release
+  // 0.8.0 wrote none.
+  wire::Added<std::map<uint32_t, int64_t>> devices;
+  wire::Added<int64_t> lasted;  // As in the handover.
 
   // That release cannot read a handover with devices, and so must take it for a torn one.
   uint64_t checksum_of(BytesView bytes) const { return tidecp::checksum(bytes) + !devices.value.empty(); }
 
-  bool has_any(std::span<const uint32_t> others) const {
-    return std::ranges::find_first_of(devices.value, others) != devices.value.end();
+  // How far it ended before another log of its feed began. Nothing if that is of another feed.
+  std::optional<int64_t> lead_on(const Head& later) const {
+    for (const auto& [id, end] : later.devices.value) {
+      const auto own = devices.value.find(id);
+      if (own == devices.value.end()) continue;
+      return id == 0 ? std::min(later.first, later.last) - last_end : end - later.lasted.value - own->second;
+    }
+    return {};
   }
 };
 
@@ -52,7 +59,7 @@ constexpr size_t kMostOfFeed = 64;  // So many are kept for one feed, and read f
 constexpr size_t kNamedDevices = 8;
 constexpr int kAttempts = 3;
 constexpr size_t kPageBytes = 768;  // The cluster takes 1,024 characters.
-constexpr size_t kHeadBytes = 600;
+constexpr size_t kHeadBytes = 540;
 constexpr size_t kMaxFlights = 128;
 
 Bytes decoded(const Slot& slot) {
@@ -65,6 +72,25 @@ Bytes decoded(const Slot& slot) {
 
 size_t number_of(const Slot& slot) {
   return std::strtoull(&slot.producer[slot.producer.rfind('~') + 1], nullptr, 10);
+}
+
+// When the last log ended, by the clocks of up to so many of its devices.
+std::map<uint32_t, int64_t> ends_of(const Handover& handover, size_t most) {
+  std::map<uint32_t, int64_t> ends;
+  for (const parsers::Coverage::Device& it : handover.devices.value) {
+    if (ends.size() < most) ends[it.id] = it.stretches.back().reached;
+  }
+  return ends;
+}
+
+// From the end of one log to the start of another, by the clocks of the named devices of both.
+std::optional<int64_t> pause_after(const std::map<uint32_t, int64_t>& ends, const parsers::Span& start) {
+  std::optional<int64_t> longest;  // A record may have waited in its exporter.
+  for (const auto& [device, end] : ends) {
+    const std::optional<int64_t> first = device != 0 ? start.first_of(device) : std::nullopt;
+    if (first) longest = std::max(longest, std::optional(*first - end));
+  }
+  return longest;
 }
 
 // The cursors under one prefix, by their numbers.
@@ -127,13 +153,8 @@ std::optional<Handover> Roster::read(const Head& head, size_t place, std::string
 
 std::vector<Handover> Roster::recall(const parsers::Span& start, std::string_view header,
                                      absl::FunctionRef<bool(uint32_t)> may_follow) {
-  const int64_t first = start.first_record().end;
+  const int64_t first = start.first();
   const Heads heads = list_heads(header);
-  const auto is_before = [&](const Head& it) {
-    return it.name != start.name() && it.first <= first + kMaxDisorder &&
-           first <= it.last_end + parsers::kMaxSilence && may_follow(it.mark) &&
-           !are_concurrent({it.first, it.last}, {first, first + parsers::kMaxSilence});
-  };
   // A log that goes on from another has taken over its connections. If that one is of this log's
   // time, it is some other device's, and so is the log that it follows.
   const auto was_followed = [&](const Head& head) {
@@ -146,37 +167,49 @@ std::vector<Handover> Roster::recall(const parsers::Span& start, std::string_vie
   // Those of the log's own device come first, and then the nearest in time.
   std::vector<std::pair<size_t, const Head*>> ranked;
   for (const auto& [place, head] : heads.by_place) ranked.emplace_back(place, &head);
-  const parsers::Sighting& record = start.first_record();
+  const auto is_in_group = [&](const Head& it) {
+    return (it.groups >> parsers::group_of(start.first_record()) & 1) != 0;
+  };
   std::ranges::stable_sort(ranked, {}, [&](const auto& it) {
     const Head& head = *it.second;
-    return std::tuple(!head.has_any({&record.device, 1}), (head.groups >> parsers::group_of(record) & 1) == 0,
-                      std::abs(head.last_end - first));
+    return std::tuple(!pause_after(head.devices.value, start), !is_in_group(head), std::abs(head.last_end - first));
   });
   std::vector<Handover> handovers;
+  size_t unread = kMostOfFeed;
   for (const auto& [place, found] : ranked) {
     if (handovers.size() == kMostOfFeed) break;
     const Head& head = *found;
-    const bool follows = is_before(head);
-    const bool may_end_own = head.has_ended && head.name != start.name() &&
-                             std::abs(head.first - first) <= 2 * parsers::kMaxSilence;
-    const bool may_share_flows = head.first_start != 0 && head.name != start.name() &&
-                                 head.first_start <= first + parsers::kMaxSilence &&
-                                 first <= head.last_end + parsers::kMaxReportGap &&
-                                 may_follow(head.mark);
-    std::optional<Handover> handover =
-        follows || may_end_own || may_share_flows ? read(head, place, header) : std::nullopt;
+    if (head.name == start.name()) continue;
+    std::optional<Handover> handover;
+    std::optional<int64_t> pause = pause_after(head.devices.value, start);
+    if (!pause && head.devices.value.size() == kNamedDevices && unread > 0) {
+      --unread;
+      handover = read(head, place, header);
+      if (handover) pause = pause_after(ends_of(*handover, SIZE_MAX), start);
+    }
+    // The other log's times, by the clock of `first`.
+    const int64_t last_end = pause ? first - *pause : head.last_end;
+    const Times times = pause ? Times{last_end - head.lasted.value, last_end} : Times{head.first, head.last};
+    const bool follows = first <= last_end + parsers::kMaxSilence && times.first <= first + kMaxDisorder && may_follow(head.mark) &&
+                         !are_concurrent(times, {first, first + parsers::kMaxSilence});
+    const bool may_end_own = head.has_ended && std::abs(times.first - first) <= 2 * parsers::kMaxSilence;
+    const bool may_share_flows = head.first_start != 0 && times.first <= first + parsers::kMaxSilence &&
+                                 first <= last_end + parsers::kMaxReportGap && may_follow(head.mark);
+    if (!follows && !may_end_own && !may_share_flows) continue;
+    if (!handover) handover = read(head, place, header);
     if (!handover) continue;
     if (!may_share_flows) handover->starts = {};
     if (!follows) {
       *handover = {.starts = std::move(handover->starts), .ended = std::move(handover->ended)};
     }
-    if (was_followed(head) && !start.first_record().names_observer) {
+    if (!pause && was_followed(head) && !start.first_record().names_observer) {
       handover->devices = {};
       handover->last_log = 0;
     }
     // After a late log, some may be of the very log that asks.
-    std::erase_if(handover->open.all,
-                  [&](const auto& it) { return it.second.start > first + kMaxDisorder; });
+    if (!pause) {
+      std::erase_if(handover->open.all, [&](const auto& it) { return it.second.start > first + kMaxDisorder; });
+    }
     handovers.push_back(std::move(*handover));
   }
   std::ranges::reverse(handovers);  // The last one names the log that this one follows.
@@ -190,10 +223,10 @@ size_t Roster::place_for(const Head& own, const Heads& heads, int attempt) {
   std::tuple<Fitness, int64_t, size_t> best(kOther, INT64_MAX, 0);
   size_t of_feed = 0;
   for (const auto& [place, it] : heads.by_place) {
-    const bool is_old = it.last_end + parsers::kMaxSilence < own.first;
-    const bool is_of_feed = it.devices.value.empty() ? is_old : it.has_any(own.devices.value);
-    const bool is_spent = is_of_feed && it.name != own.follows &&
-                          it.last_end + kMaxDisorder < std::min(own.first, own.last);
+    const bool is_old = it.devices.value.empty() && it.last_end + parsers::kMaxSilence < own.first;
+    const std::optional<int64_t> lead = it.lead_on(own);
+    const bool is_of_feed = is_old || lead;
+    const bool is_spent = is_old || (it.name != own.follows && lead > kMaxDisorder);
     of_feed += is_of_feed;
     best = std::min(best, {it.name == own.name ? kSameLog : is_spent ? kSpent : is_of_feed ? kOfFeed : kOther,
                            it.last_end, place});
@@ -223,9 +256,8 @@ void Roster::store(const Handover& handover, const Extent& log, uint32_t mark,
             0,
             0,
             bytes.substr(0, kHeadBytes)};
-  for (const parsers::Coverage::Device& it : handover.devices.value | std::views::take(kNamedDevices)) {
-    head.devices.value.push_back(it.id);
-  }
+  head.devices = {ends_of(handover, kNamedDevices)};
+  head.lasted = handover.lasted;
   head.checksum = head.checksum_of(bytes);
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     try {

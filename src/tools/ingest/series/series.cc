@@ -13,10 +13,10 @@ constexpr uint64_t kBytesToRead = 1 << 30;
 
 }  // namespace
 
-void Series::arrange(std::span<const LogFile* const> files) {
-  std::vector<const LogFile*> timed;
+void Series::arrange(std::span<LogFile* const> files) {
+  std::vector<LogFile*> timed;
   std::vector<Basis> basis;
-  for (const LogFile* const file : files) {
+  for (LogFile* const file : files) {
     if (!file->has_past || file->span.is_empty() || file->opening.size() == 0) continue;
     timed.push_back(file);
     basis.emplace_back(file, file->file.id, file->file.life, file->opening.marks,
@@ -24,6 +24,11 @@ void Series::arrange(std::span<const LogFile* const> files) {
   }
   if (basis == basis_) return;
   basis_ = std::move(basis);
+
+  std::vector<parsers::Span> spans;
+  std::ranges::transform(timed, std::back_inserter(spans), &LogFile::span);
+  parsers::Span::align(spans);
+  for (size_t at = 0; at < timed.size(); ++at) timed[at]->timeline = spans[at];
 
   ++arrangements_;
   const auto earlier = std::exchange(arrivals_, {});
@@ -137,7 +142,7 @@ Memory Series::rebuild(const LogFile& file) const {
     bytes += it->file.text_bytes;
     reads_on &= earlier.size() < kFilesToRead ||
                 (bytes <= kBytesToRead &&
-                 it->span.last_end() + parsers::kMaxSilence >= file.span.first_record().start);
+                 it->timeline.last_end() + parsers::kMaxSilence >= file.timeline.first());
     if (reads_on) earlier.push_back(it);
   }
   check(first != nullptr, "a file whose memory is rebuilt has one before it");

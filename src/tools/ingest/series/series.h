@@ -28,7 +28,7 @@ class Series {
 
   // Files whose rows cannot bear on one another are of no series. The catalog should have flagged
   // the first records of the new ones.
-  void arrange(std::span<const LogFile* const> files);
+  void arrange(std::span<LogFile* const> files);
 
   // Files that are read in this order never wait for a later one. It is 0 for those of no series.
   size_t rank(const LogFile& file) const;
