@@ -132,7 +132,7 @@ class UntidyFeed {
       const bool is_reply_first = pick(2) == 0;
       put(exported, flow(device, time, length, flags, is_reply_first) +
                         flow(device, time, length, flags, !is_reply_first));
-      if (ends_at_fin) put(exported + it.idle_timeout, flow(device, time + length, 0, kAck, false));
+      if (ends_at_fin) put(exported + 1 + it.idle_timeout, flow(device, time + length + 1, 0, kAck, false));
     }
   }
 

@@ -397,7 +397,7 @@ bool Connections::may_be_further(const Sighting& record, const Ends& ends,
     return true;
   }
   return may_be_copy(record) &&
-         past_->may_lack_copy({ends.key, record.start, record.observer, ends.src_is_first});
+         past_->may_lack_copy({ends.key, record.start, record.observer, ends.src_is_first}, record);
 }
 
 // None lies before an earlier call between the same ports. `known` is the last of those, or null.
@@ -509,7 +509,7 @@ Copy Connections::late_copy(const Connection* known, const Sighting& record, con
 
 bool Connections::may_be_forgotten_copy(const Sighting& record, const Ends& ends) const {
   const Start start{ends.key, record.start, record.observer, ends.src_is_first};
-  return may_be_copy(record) && (past_->departed().has_copy(start, record.skew()) || past_->may_lack_copy(start));
+  return may_be_copy(record) && (past_->departed().has_copy(start, record.skew()) || past_->may_lack_copy(start, record));
 }
 
 // For the beginning of a connection that stays open.

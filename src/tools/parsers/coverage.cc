@@ -83,7 +83,7 @@ Coverage::Clock Coverage::at_end_of_log(Clock clock) const {
   track.seam = std::max(track.seam, clock.is_interface ? kMaxSkew + kWindow : std::min(kWindow, lasted / 2));
   for (Track& it : clock.tracks) {
     it.is_at_seam = true;
-    it.gap_row = 0;
+    it.is_after_gap = false;
     if (it.seam == 0) it.seam = track.seam;
   }
   clock.series = log_.series;
@@ -196,7 +196,8 @@ void Coverage::cross_gap(Clock& clock) const {
   const Stretch before = clock.tracks[clock.current];
   clock.tracks[clock.current].reached -= after;
   const int64_t since = before.reached - after + log_.gap->length;
-  Track& track = begin_track(clock, since, since);
+  Track& track = begin_track(clock, since, since + kFlowAfterlife);  // That one may have lagged.
+  track.latest_since = track.since;
   track.reached += after;
   clock.pace = {.longest_step = clock.pace.longest_step};
 }
@@ -217,11 +218,9 @@ Coverage::Track& Coverage::track_of(Clock& clock, const Sighting& record) {
   }
   size_t above = tracks.size();
   while (above > 0 && tracks[above - 1].first > end) --above;
-  const auto is_in_use = [&](const Track& it) {
-    return it.last_row >= log_.first_row && (above == 0 || rows_ - it.last_row <= kTellingRows);
-  };
-  if (above < tracks.size() && is_in_use(tracks[above]) &&
-      end >= tracks[above].first - longest_lag(record)) {
+  const auto is_in_use = [&](const Track& it) { return rows_ - it.last_row <= kTellingRows; };
+  if (above < tracks.size() && end >= tracks[above].first - longest_lag(record) &&
+      (above == 0 || is_in_use(tracks[above]))) {
     return tracks[above];  // The record has waited in its exporter.
   }
   if (above == 0) return begin_track(clock, end, end);
@@ -231,6 +230,13 @@ Coverage::Track& Coverage::track_of(Clock& clock, const Sighting& record) {
     Track& own = tracks[clock.current];
     own.last = std::max(own.last, tracks[above - 1].last);
     tracks.erase(tracks.begin() + static_cast<ptrdiff_t>(--above));
+  }
+  // A late log lacks the connections that later ones have replaced.
+  const Track& current = tracks[clock.current];
+  const uint64_t last_row = tracks[above - 1].last_row;
+  if (above <= clock.current && last_row < current.first_row && last_row + kSteadyRecords < rows_ &&
+      current.last > current.first + kMaxSkew) {
+    return begin_track(clock, end, end);
   }
   return go_on(clock, above - 1, end);
 }
@@ -250,19 +256,21 @@ Coverage::Track& Coverage::first_track(Clock& clock, int64_t end) {
 Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   Track& track = clock.tracks[index];
   if (const std::optional<int64_t> since = std::exchange(track.idle_since, {})) track.since = *since;
-  const int64_t step = end - track.last;
+  int64_t step = end - track.last;
   int64_t ahead = end - track.reached;
   if (clock.pace.is_steady() || clock.is_interface) track.lead = 0;
   if (ahead > kMaxAnswerTime && ahead <= track.lead && (!track.is_at_seam || log_.goes_on)) {
     track.since = std::max(track.since, std::min(track.since + ahead, track.latest_since));
-    track.lead -= std::exchange(ahead, 0);
+    track.lead -= ahead;
+    step -= std::exchange(ahead, 0);
   }
   // A silence that soon follows another shows that the log has become a quiet one.
-  const bool follows_gap = track.gap_row != 0 && (rows_ - track.gap_row <= kSteadyRecords ||
+  const bool follows_gap = track.is_after_gap && (rows_ - track.first_row <= kSteadyRecords ||
                                                   elapsed_ - track.gap_elapsed <= kWindow);
-  const bool is_gap = track.is_at_seam && !log_.goes_on
-                          ? ahead > track.seam
-                          : log_.pace.is_silence(ahead) && !follows_gap;
+  const bool is_gap =
+      track.is_at_seam && !log_.goes_on ? ahead > track.seam
+      : log_.pace.is_steady()           ? log_.pace.is_silence(ahead) && !follows_gap
+                                        : track.seam > 0 && ahead > kWindow + track.seam + 2 * log_.pace.longest_step;
   const bool is_silence = !clock.is_interface && clock.pace.is_silence(step);
   if (is_gap || is_silence) return begin_after_gap(clock, end, step, ahead);
   if (log_.gap && index < clock.current && step > 0 && clock.tracks[clock.current].last_row == log_.gap->row) {
@@ -296,13 +304,14 @@ Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t st
     log_.gap = {rows_, elapsed_, ahead};
   }
   Track& track = begin_track(clock, end, end);
-  track.gap_row = rows_;
+  track.is_after_gap = true;
   track.gap_elapsed = elapsed_;
   return track;
 }
 
 Coverage::Track& Coverage::begin_track(Clock& clock, int64_t end, int64_t since) const {
   std::vector<Track>& tracks = clock.tracks;
+  const int64_t seam = tracks.empty() ? 0 : tracks[clock.current].seam;
   if (tracks.size() == kMaxTracks) {
     tracks.erase(std::ranges::min_element(tracks, {}, &Track::last_row));
   }
@@ -310,14 +319,14 @@ Coverage::Track& Coverage::begin_track(Clock& clock, int64_t end, int64_t since)
   clock.current = place - tracks.begin();
   clock.gap_row = rows_;
   clock.elapsed = elapsed_;
-  return *tracks.insert(place, {{end, since, end, end, 0, kFlowAfterlife, since + kFlowAfterlife}, rows_});
+  return *tracks.insert(place, {{end, since, end, end, seam, kFlowAfterlife, since + kFlowAfterlife}, rows_, rows_});
 }
 
-void Coverage::lose_until(Loss loss, int64_t until) { lose(loss, 0, until); }
-void Coverage::lose_older(Loss loss, int64_t age) { lose(loss, std::max<int64_t>(age, 0), INT64_MAX); }
+void Coverage::lose_until(Loss loss, int64_t until) { lose(loss, 0, 0, until); }
+void Coverage::lose_older(Loss loss, int64_t age, int64_t lag) { lose(loss, age, lag, INT64_MAX); }
 
 // No device has lost what lies ahead of its own clock.
-void Coverage::lose(Loss loss, int64_t age, int64_t until) {
+void Coverage::lose(Loss loss, int64_t age, int64_t lag, int64_t until) {
   const auto raise = [&](Losses& losses, int64_t time) {
     std::optional<int64_t>& latest = losses[static_cast<size_t>(loss)];
     latest = std::max(latest, std::optional(time));
@@ -325,12 +334,13 @@ void Coverage::lose(Loss loss, int64_t age, int64_t until) {
   const auto note = [&](Clock& clock) {
     if (clock.tracks.empty()) return;
     if (clock.is_in_log) catch_up(clock);
-    raise(clock.lost, std::min(until, clock.tracks[clock.current].reached - age));
+    const Track& track = until == INT64_MAX ? clock.tracks[clock.current] : clock.tracks.back();
+    raise(clock.lost, std::min(until, track.reached + std::min(track.lead, lag) - age));
   };
   std::ranges::for_each(std::views::values(clocks_), note);
   note(log_.clock);
   raise(lost_, std::min(until, reached_ - age));
-  raise(lost_by_any_, elapsed_ - std::max(age, reached_ - std::min(until, reached_)));
+  raise(lost_by_any_, elapsed_ - std::max({age - lag, int64_t{0}, reached_ - std::min(until, reached_)}));
 }
 
 std::optional<int64_t> Coverage::time_of(uint32_t device) const {

@@ -64,8 +64,9 @@ class Coverage {
   // It has forgotten some connections that had ended by then, by the clock of an unknown device.
   void lose_until(Loss loss, int64_t until);
 
-  // The same for some that had ended so long before their own device's time.
-  void lose_older(Loss loss, int64_t age);
+  // The same for some that had ended so long before their own device's time. Records may wait for
+  // `lag`, so a device that has had few may be that much further than they show.
+  void lose_older(Loss loss, int64_t age, int64_t lag);
 
   // For the device of the last record: whether a record that ended then may be out of sight, whether
   // a connection that ended then may be forgotten, and the time that the device has reached.
@@ -100,8 +101,9 @@ class Coverage {
   };
 
   struct Track : Stretch {
+    uint64_t first_row = 0;
     uint64_t last_row = 0;
-    uint64_t gap_row = 0;  // These two say when a gap began it, if one did.
+    bool is_after_gap = false;  // Its own record has shown that, at this elapsed time.
     int64_t gap_elapsed = 0;
     std::optional<int64_t> idle_since;  // What `since` is, unless its first record ended a gap.
     bool is_at_seam = false;  // The log in hand has not yet gone on with it.
@@ -165,7 +167,7 @@ class Coverage {
   void catch_up(Clock& clock) const;
   Clock at_end_of_log(Clock clock) const;
   void forget_idle_devices();
-  void lose(Loss loss, int64_t age, int64_t until);
+  void lose(Loss loss, int64_t age, int64_t lag, int64_t until);
 
   absl::flat_hash_map<uint32_t, Clock> clocks_;
   Log log_;

@@ -41,7 +41,7 @@ uint64_t aside_key(uint64_t ends, bool client_is_first, int64_t start) {
 // Gathers when forgotten connections had ended, each by its own device's clock.
 class Past::Forgetting {
  public:
-  explicit Forgetting(const Past& past) {
+  explicit Forgetting(const Past& past) : lag_(past.longest_lag_) {
     for (const auto& [observer, device] : past.devices_) {
       if (const std::optional<int64_t> now = past.coverage_.time_of(device)) nows_[observer] = *now;
     }
@@ -62,11 +62,12 @@ class Past::Forgetting {
   void tell(Coverage& coverage) const {
     for (size_t at = 0; at < ends_.size(); ++at) {
       if (const std::optional<int64_t> end = ends_[at]) coverage.lose_until(static_cast<Loss>(at), *end);
-      if (const std::optional<int64_t> end = before_now_[at]) coverage.lose_older(static_cast<Loss>(at), -*end);
+      if (const std::optional<int64_t> end = before_now_[at]) coverage.lose_older(static_cast<Loss>(at), -*end, lag_);
     }
   }
 
  private:
+  int64_t lag_;
   absl::flat_hash_map<uint16_t, int64_t> nows_;  // By observer.
   Coverage::Losses ends_;        // Of those whose device's time is not known.
   Coverage::Losses before_now_;  // Of the others, less that time.
@@ -160,6 +161,7 @@ Handover Past::hand_over(const Span& log) const {
   }
   Coverage coverage = coverage_;
   losses.tell(coverage);
+  if (forgot_at_) coverage.lose_older(Loss::kCopied, coverage_.elapsed() - *forgot_at_, longest_lag_);
   handover.devices.value = coverage.devices();
   std::erase_if(handover.devices.value, [&](const Coverage::Device& it) {
     return !coverage_.is_own(it.id) && !inherited.contains(it.id);
@@ -316,6 +318,7 @@ keeps_ended_ ? connection.end() : coverage_.elapsed());
     return true;
   });
   losses.tell(coverage_);
+  forgot_at_ = coverage_.elapsed();
   room_ = std::max(limits_.connections / 4, connections_.size() * 5 / 4);
 }
 

@@ -66,9 +66,9 @@ class Past {
   }
 
   // The same for a start that may be a copy of another observer's.
-  bool may_lack_copy(const Start& start) const {
+  bool may_lack_copy(const Start& start, const Sighting& record) const {
     return departed_.may_lack_copy(start) ||
-           (has_copies_ && devices_.size() > 1 && coverage_.has_lost(Coverage::Loss::kCopied, start.time - kMaxSkew));
+           (has_copies_ && coverage_.has_lost(Coverage::Loss::kCopied, record.end - kMaxSkew));
   }
 
   // Whether a bare ACK may well be the last of a connection. In a tiny log it is a probe.
@@ -193,6 +193,7 @@ class Past {
   uint64_t groups_ = 0;
   uint32_t last_log_ = 0;
   int64_t log_first_ = 0;  // The end of the first record of the log in hand.
+  std::optional<int64_t> forgot_at_;  // In elapsed time. `departed_` is not handed over.
   int64_t longest_lag_ = 0;
   int64_t longest_cut_ = 0;
   int64_t paired_ = 0;

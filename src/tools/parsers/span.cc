@@ -36,9 +36,17 @@ void Span::align(std::span<Span> spans) {
     std::ranges::sort(leads);
     shifts[device] = leads.empty() ? 0 : leads[(leads.size() - 1) / 2];
   }
+  // A rare device's shift may be off by a timeout, so the busiest of each sample stands for all.
   for (Span& span : spans) {
-    for (const std::span<Times> sample : {std::span<Times>(span.top_), std::span<Times>(span.bottom_)}) {
-      for (Times& it : sample) it = {it.start + shifts[it.device], it.end + shifts[it.device], it.device};
+    if (span.is_empty() || span.first_record_.has_windows) continue;
+    for (const std::span<Times> sample : {top_of(span), bottom_of(span)}) {
+      const uint32_t busiest =
+          std::ranges::max(sample, {}, [&](const Times& it) { return std::pair(samples[it.device].size(), it.device); }).device;
+      std::vector<Times> own;
+      for (const Times& it : sample) {
+        if (it.device == busiest) own.push_back({it.start + shifts[busiest], it.end + shifts[busiest]});
+      }
+      for (size_t at = 0; at < sample.size(); ++at) sample[at] = own[at * own.size() / sample.size()];
     }
   }
 }
@@ -71,12 +79,12 @@ int64_t Span::surely_reached() const {
 // An eighth of a short log.
 size_t Span::sample_size() const { return std::min<uint64_t>((records_ + 7) / 8, kSample); }
 
-// The latest time of a full sample may be a stray one.
+// One time in sixteen may be a stray one.
 int64_t Span::latest(Sample sample, int64_t Times::* time) {
   std::array<int64_t, kSample> times{};
   std::ranges::transform(sample, times.begin(), time);
   std::ranges::sort(times, std::greater());
-  return times[sample.size() == kSample ? 1 : 0];
+  return times[sample.size() / 16];
 }
 
 }  // namespace tidecp::parsers

@@ -13,7 +13,7 @@ namespace tidecp::parsers {
 class Span {
  public:
   // So many records show when a log begins.
-  static constexpr uint64_t kOpeningRecords = 128;
+  static constexpr uint64_t kOpeningRecords = 512;
 
   // Shifts the times of devices that share some of these logs, so that all go by one clock.
   static void align(std::span<Span> spans);
@@ -51,8 +51,12 @@ class Span {
   using Sample = std::span<const Times>;
 
   size_t sample_size() const;
-  Sample top() const { return Sample(top_).first(sample_size()); }
-  Sample bottom() const { return Sample(bottom_).subspan(records_ % kSample, kSample).last(sample_size()); }
+  static auto top_of(auto& log) { return std::span(log.top_).first(log.sample_size()); }
+  static auto bottom_of(auto& log) {
+    return std::span(log.bottom_).subspan(log.records_ % kSample, kSample).last(log.sample_size());
+  }
+  Sample top() const { return top_of(*this); }
+  Sample bottom() const { return bottom_of(*this); }
   static int64_t latest(Sample sample, int64_t Times::* time);
 
   Sighting first_record_;

@@ -190,8 +190,10 @@ std::vector<Handover> Roster::recall(const parsers::Span& start, std::string_vie
     // The other log's times, by the clock of `first`.
     const int64_t last_end = pause ? first - *pause : head.last_end;
     const Times times = pause ? Times{last_end - head.lasted.value, last_end} : Times{head.first, head.last};
-    const bool follows = first <= last_end + parsers::kMaxSilence && times.first <= first + kMaxDisorder && may_follow(head.mark) &&
-                         !are_concurrent(times, {first, first + parsers::kMaxSilence});
+    // A device writes no two logs side by side, but its first records may have waited.
+    const bool is_before = pause ? *pause >= -parsers::kFlowAfterlife
+                                 : times.first <= first + kMaxDisorder && !are_concurrent(times, {first, first + parsers::kMaxSilence});
+    const bool follows = is_before && first <= last_end + parsers::kMaxSilence && may_follow(head.mark);
     const bool may_end_own = head.has_ended && std::abs(times.first - first) <= 2 * parsers::kMaxSilence;
     const bool may_share_flows = head.first_start != 0 && times.first <= first + parsers::kMaxSilence &&
                                  first <= last_end + parsers::kMaxReportGap && may_follow(head.mark);
