@@ -1,8 +1,8 @@
 // The promise about unsure rows, by every route. For any order, cutting, missing log or parallel
 // run, each connection in the input is stored, and between two hosts count <= connections <= count
 // + unsure. And an ordered, complete feed is exact, but for what was open at its start.
-// Untidy feeds may have a few unsure rows besides, and any number where the reader's memory is tiny.
-// TIDECP_SEEDS sets the number of feeds of each sort.
+// Untidy feeds may have a few unsure rows besides, and any number where the reader's memory is
+// tiny. TIDECP_SEEDS sets the number of feeds of each sort.
 
 #include <sys/stat.h>
 
@@ -108,7 +108,8 @@ class TidyFeed {
   // Some policies log no beginnings. One exporter also reports on its open sessions.
   void add_session(int start, int end) {
     const bool has_beginning = pick(4) != 0;
-    feed_.connections.back().is_plain &= has_beginning || (start > kOpeningSeconds && end < kSeconds);
+    feed_.connections.back().is_plain &=
+        has_beginning || (start > kOpeningSeconds && end < kSeconds);
     const auto add_event = [&](int time, int id, std::string_view action) {
       feed_.lines.push_back(
           {fmt::format(R"({{"devname":"fg","logid":"00000000{}","type":"traffic","eventtime":{},)"
@@ -261,7 +262,8 @@ class PromiseTest : public ingest::IngestTest, public testing::WithParamInterfac
     for (const Log& log : logs_) {
       for (const Line& line : log) {
         if (feed_.connections[line.connection].client != client) continue;
-        text += fmt::format("At {}, in the log from {} to {}:\n{}", line.time, log.front().time, log.back().time, line.text);
+        text += fmt::format("At {}, in the log from {} to {}:\n{}", line.time, log.front().time,
+                            log.back().time, line.text);
       }
     }
     return text;
@@ -302,7 +304,9 @@ class PromiseTest : public ingest::IngestTest, public testing::WithParamInterfac
       EXPECT_GE(it.count, it.plain) << rows_of(client);
       surplus += it.count + it.unsure - it.connections;
     }
-    const auto is_reported_first = [&](int number) { return feed_.connections[number].is_reported_first; };
+    const auto is_reported_first = [&](int number) {
+      return feed_.connections[number].is_reported_first;
+    };
     EXPECT_LE(surplus, stops == 0 ? 0 : stops + std::ranges::count_if(given_, is_reported_first));
   }
 
@@ -448,7 +452,8 @@ unsigned seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PromiseTest, testing::Range(0U, seeds()));
-INSTANTIATE_TEST_SUITE_P(Untidy, PromiseTest, testing::Range(kFirstUntidySeed, kFirstUntidySeed + seeds()));
+INSTANTIATE_TEST_SUITE_P(Untidy, PromiseTest,
+                         testing::Range(kFirstUntidySeed, kFirstUntidySeed + seeds()));
 
 }  // namespace
 }  // namespace tidecp::kafka

@@ -36,7 +36,9 @@ struct Feed {
   std::vector<Connection> connections;
   Log lines;
 
-  static std::string host(int client) { return fmt::format("10.0.{}.{}", client / 256, client % 256); }
+  static std::string host(int client) {
+    return fmt::format("10.0.{}.{}", client / 256, client % 256);
+  }
 
   void keep_to_its_time() {
     std::ranges::stable_sort(lines, {}, &Line::time);
@@ -69,7 +71,8 @@ class UntidyFeed {
     // A device's first record does not show whether it follows a gap, or has a fast clock.
     std::set<int> seen;
     for (const Line& line : feed_.lines) {
-      if (seen.insert(device_of_[line.connection]).second) feed_.connections[line.connection].is_plain = false;
+      if (seen.insert(device_of_[line.connection]).second)
+        feed_.connections[line.connection].is_plain = false;
     }
   }
 
@@ -89,9 +92,13 @@ class UntidyFeed {
   };
 
   int pick(int count) { return static_cast<int>(random_() % count); }
-  int one_of(std::initializer_list<int> all) { return all.begin()[pick(static_cast<int>(all.size()))]; }
+  int one_of(std::initializer_list<int> all) {
+    return all.begin()[pick(static_cast<int>(all.size()))];
+  }
   int number() const { return static_cast<int>(feed_.connections.size()) - 1; }
-  int64_t time_at(int device, int time) const { return Feed::kStart + time + devices_[device].clock; }
+  int64_t time_at(int device, int time) const {
+    return Feed::kStart + time + devices_[device].clock;
+  }
   void put(int time, std::string text) { feed_.lines.push_back({std::move(text), number(), time}); }
 
   void add(int device, int start, bool is_long) {
@@ -117,22 +124,26 @@ class UntidyFeed {
     devices_.back().clock = devices_.front().clock;
     device_of_.push_back(0);
     feed_.connections.push_back({flows::read_address(Feed::host(0)).value, false, false, true});
-    put(0, flow(0, 0, 0, kSyn, false) + flow(static_cast<int>(devices_.size()) - 1, 0, 0, kSyn, false));
+    put(0, flow(0, 0, 0, kSyn, false) +
+               flow(static_cast<int>(devices_.size()) - 1, 0, 0, kSyn, false));
   }
 
   // A last record of under five seconds would look like a call of its own.
   void add_flows(int device, int start, int end, bool is_udp) {
     const Device& it = devices_[device];
-    for (int time = start, length = 0; time == start || time + 5 <= end; time += it.active_timeout) {
+    for (int time = start, length = 0; time == start || time + 5 <= end;
+         time += it.active_timeout) {
       length = std::min(it.active_timeout, end - time);
       const bool is_last = time + length + 5 > end;
-      const int flags = is_udp ? 0 : kAck | kPush | (time == start ? kSyn : 0) | (is_last ? kFin : 0);
+      const int flags =
+          is_udp ? 0 : kAck | kPush | (time == start ? kSyn : 0) | (is_last ? kFin : 0);
       const bool ends_at_fin = (flags & kFin) != 0 && it.ends_at_fin;
       const int exported = time + length + (is_last && !ends_at_fin ? it.idle_timeout : 0);
       const bool is_reply_first = pick(2) == 0;
       put(exported, flow(device, time, length, flags, is_reply_first) +
                         flow(device, time, length, flags, !is_reply_first));
-      if (ends_at_fin) put(exported + 1 + it.idle_timeout, flow(device, time + length + 1, 0, kAck, false));
+      if (ends_at_fin)
+        put(exported + 1 + it.idle_timeout, flow(device, time + length + 1, 0, kAck, false));
     }
   }
 
@@ -145,7 +156,8 @@ class UntidyFeed {
         "\n",
         hosts[is_reply], hosts[!is_reply], ports[is_reply], ports[!is_reply], flags == 0 ? 17 : 6,
         flags, flags == kAck ? 1 : 9, time_at(device, start), time_at(device, start + lasts),
-        kind_ == Kind::kRouters ? fmt::format(R"(,"sampler_address":"192.0.2.{}")", device + 1) : "");
+        kind_ == Kind::kRouters ? fmt::format(R"(,"sampler_address":"192.0.2.{}")", device + 1)
+                                : "");
   }
 
   // As in AWS's default fields, each minute of a connection has a record with no flags.
@@ -171,11 +183,13 @@ class UntidyFeed {
   void add_session(int device, int start, int end) {
     const auto stamp = [&](int time) { return flows::format_timestamp(time_at(device, time)); };
     const auto event = [&](int time, std::string_view action) {
-      put(time, fmt::format(R"({{"observer":{{"name":"fw{}"}},"source":{{"ip":"{}","port":{}}},)"
-                            R"("destination":{{"ip":"::1","port":443}},"network":{{"transport":"tcp"}},)"
-                            R"("event":{{"action":"flow_{}","start":"{}","end":"{}"}}}})"
-                            "\n",
-                            device, Feed::host(number()), 40000 + number(), action, stamp(start), stamp(time)));
+      put(time,
+          fmt::format(R"({{"observer":{{"name":"fw{}"}},"source":{{"ip":"{}","port":{}}},)"
+                      R"("destination":{{"ip":"::1","port":443}},"network":{{"transport":"tcp"}},)"
+                      R"("event":{{"action":"flow_{}","start":"{}","end":"{}"}}}})"
+                      "\n",
+                      device, Feed::host(number()), 40000 + number(), action, stamp(start),
+                      stamp(time)));
     };
     if (pick(10) == 0) event(start, "started");
     event(end, "terminated");

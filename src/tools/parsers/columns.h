@@ -28,7 +28,7 @@ struct Columns {
   double duration_unit = 1;    // In seconds.
   bool flags_are_tcp = false;  // The name of the flags' column says so.
   bool ts_is_start = false;    // The name of the time's column does not say that it is of logging.
-  bool ts_is_named_start = false;  // It says that it is a start.
+  bool ts_is_named_start = false;    // It says that it is a start.
   bool start_is_guessed = false;     // By its name, and kArrival is the time of logging.
   bool ts_is_in_fine_units = false;  // Its name says that it counts parts of a second.
   bool id_is_of_session = false;     // The name of the id's column says so.

@@ -78,7 +78,7 @@ void Connections::add(const Row& row, Flow flow, uint64_t line, std::vector<Flow
   if (!past_) past_ = std::make_shared<Past>(setup_.limits);
   held_.push_back({row, flow, line});
   tally_.left += row.kind == Row::Kind::kEntry;
-  if (!setup_.recall || past_->has_log() || held_.size() == Span::kOpeningRecords) begin_log(out);
+  if (past_->has_log() || held_.size() == Span::kOpeningRecords) begin_log(out);
 }
 
 void Connections::begin_log(std::vector<Flow>& out) {
@@ -87,7 +87,7 @@ void Connections::begin_log(std::vector<Flow>& out) {
   if (setup_.recall && !past_->has_log()) {
     for (const Handover& handover : setup_.recall(span_)) past_->take_over(handover);
   }
-  follows_ = past_->begin_log(span_.name(), span_.first_record());
+  follows_ = past_->begin_log(span_);
   for (const auto& [row, flow, line] : std::exchange(held_, {})) {
     tally_.left -= row.kind == Row::Kind::kEntry;
     take(row, flow, line, out);
@@ -125,7 +125,8 @@ void Connections::take(const Row& row, Flow flow, uint64_t line, std::vector<Flo
       past_->volleys().note_client(flow.cell);
     }
     if (doubt && flow.standing == Standing::kStandIn && volley != 0) doubt = Doubt::kVolley;
-    if (doubt == Doubt::kProbe) volley = past_->volleys().add_segment(record, flow.cell, past_->rows());
+    if (doubt == Doubt::kProbe)
+      volley = past_->volleys().add_segment(record, flow.cell, past_->rows());
     if (doubt && flow.standing != Standing::kStandIn && record.names_observer) {
       note_start({key, record.start, record.observer, ends.src_is_first, flow.record}, record);
     }
@@ -142,7 +143,8 @@ void Connections::take(const Row& row, Flow flow, uint64_t line, std::vector<Flo
     waiting.may_have_lasted = may_have_lasted;
     if (const std::optional<Sighting>& record = row.sighting) {
       const bool is_bare = record->flags == 0 && doubt != Doubt::kLoneEnd && doubt != Doubt::kProbe;
-      waiting.until = past_->coverage().elapsed() + (is_bare || doubt == Doubt::kVolley ? kMaxSkew : kMaxCutGap);
+      waiting.until = past_->coverage().elapsed() +
+                      (is_bare || doubt == Doubt::kVolley ? kMaxSkew : kMaxCutGap);
       waiting.start = record->start;
       waiting.volley = volley;
       waiting.id = record->id;
@@ -153,7 +155,8 @@ void Connections::take(const Row& row, Flow flow, uint64_t line, std::vector<Flo
       waiting.may_lack_open = past_->may_lack_open(*record);
       waiting.may_lack_closed = past_->may_lack_closed(*record);
       waiting.since = past_->coverage().since();
-      if (record->phase == Phase::kEnd && !record->is_report) waiting.began = earliest_beginning(*record, *past_);
+      if (record->phase == Phase::kEnd && !record->is_report)
+        waiting.began = earliest_beginning(*record, *past_);
     }
   }
   release(Urge::kNone, out);
@@ -172,7 +175,8 @@ void Connections::pause(Time now, std::vector<Flow>& out) {
   if (pauses_.empty() || pauses_.back().entries < entries_) pauses_.push_back({now, entries_});
   if (now >= pauses_.back().time + kQuiet) quiet_at_ = entries_;
   release(Urge::kPause, out);
-  while (!pauses_.empty() && (queue_.empty() || pauses_.front().entries < queue_.front().position)) {
+  while (!pauses_.empty() &&
+         (queue_.empty() || pauses_.front().entries < queue_.front().position)) {
     pauses_.pop_front();
   }
 }
@@ -258,8 +262,9 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
                        (way == Way::kReply || !setup_.keeps_repeats) && continues(*known, record) &&
                        !is_second_copy(known, record, ends);
   if (goes_on) past_->note_further(*known, record);
-  if (goes_on && !(known->is_unsure && way != Way::kReply && shows_beginning(record, *known) &&
-counted_late(record, ends) == Copy::kNo && !may_be_forgotten_copy(record, ends))) {
+  if (goes_on &&
+      !(known->is_unsure && way != Way::kReply && shows_beginning(record, *known) &&
+        counted_late(record, ends) == Copy::kNo && !may_be_forgotten_copy(record, ends))) {
     go_on(*known, record);
     ++(way == Way::kReply ? tally_.replies : tally_.repeats);
     return {};
@@ -357,8 +362,8 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
     // With neither an id nor a duration, nothing tells its beginning from another between its
     // ports.
     if (record.id != 0 || record.end > record.start) {
-      past_->note_ended(
-          {session_of(ends.key, record.id), earliest_beginning(record, *past_), record.start + kMaxSkew});
+      past_->note_ended({session_of(ends.key, record.id), earliest_beginning(record, *past_),
+                         record.start + kMaxSkew});
     }
     if (!past_->has_only_ends()) return Doubt::kLoneEnd;
   }
@@ -452,7 +457,8 @@ bool Connections::overturns(Connection& opposite, const Sighting& record, const 
   opposite.is_doubted = false;
   const bool is_prompt = record.flags != 0 || std::abs(record.start - opposite.start) < kSecond;
   const Waiting* const first = waiting_of(opposite);
-  const int64_t start = first != nullptr ? std::min(first->start, opposite.start) : opposite.earliest();
+  const int64_t start =
+      first != nullptr ? std::min(first->start, opposite.start) : opposite.earliest();
   const bool times_tell = record.start != start && ends.rise == 0 &&
                           (ends.lean == 0 || (record.observer == opposite.observer && is_prompt));
   const bool began_first = times_tell ? record.start < start : ends.lean < 0;
@@ -509,7 +515,8 @@ Copy Connections::late_copy(const Connection* known, const Sighting& record, con
 
 bool Connections::may_be_forgotten_copy(const Sighting& record, const Ends& ends) const {
   const Start start{ends.key, record.start, record.observer, ends.src_is_first};
-  return may_be_copy(record) && (past_->departed().has_copy(start, record.skew()) || past_->may_lack_copy(start, record));
+  return may_be_copy(record) &&
+         (past_->departed().has_copy(start, record.skew()) || past_->may_lack_copy(start, record));
 }
 
 // For the beginning of a connection that stays open.
@@ -642,8 +649,8 @@ bool Connections::has_verdict(const Waiting& waiting) const {
     case Doubt::kLikePorts:
       return entries_ >= waiting.position + kTellingRows;
     case Doubt::kVolley:
-      return entries_ >= waiting.position + kLongWait || past_->coverage().elapsed() > waiting.until ||
-             waiting.is_taken_back;
+      return entries_ >= waiting.position + kLongWait ||
+             past_->coverage().elapsed() > waiting.until || waiting.is_taken_back;
     case Doubt::kExporter:
       return entries_ >= waiting.position + kLongWait ||
              last_seconds_ > waiting.flow.seconds + kSecondsOfUnknown;
@@ -693,14 +700,14 @@ void Connections::take_for_reply(Waiting& waiting) {
 // To hold a million rows back doubles the cost of a log, so one that is in order is spared that.
 bool Connections::waits_on(const Waiting& waiting, Urge urge) const {
   const bool awaits_opposite = waiting.doubt != Doubt::kNone;
-  if (urge == Urge::kEnd ||
-      (urge == Urge::kPause && (!awaits_opposite || !setup_.is_live || has_waited(waiting, kLiveWait)))) {
+  if (urge == Urge::kEnd || (urge == Urge::kPause && (!awaits_opposite || !setup_.is_live ||
+                                                      has_waited(waiting, kLiveWait)))) {
     return false;
   }
   const uint64_t waited = entries_ - waiting.position;
   if (waiting.doubt != Doubt::kLikePorts) {
-    return waited < kLongWait &&
-           (awaits_opposite || waiting.may_have_lasted || waiting.flow.standing != Standing::kCounts);
+    return waited < kLongWait && (awaits_opposite || waiting.may_have_lasted ||
+                                  waiting.flow.standing != Standing::kCounts);
   }
   const bool is_overdue = waited >= kLongWait && past_->has_close_pairs() &&
                           last_seconds_ > waiting.flow.seconds + kMaxAnswerTime / kSecond;
@@ -717,7 +724,9 @@ void Connections::give_last_verdict(Waiting& waiting) {
   const bool may_be_forgotten =
       waiting.doubt == Doubt::kProbed &&
       (waiting.may_lack_open ||
-       (past_->may_have_last_acks() && (waiting.may_lack_closed || waiting.start - kMaxPacketGap - past_->longest_lag() <= waiting.since)));
+       (past_->may_have_last_acks() &&
+        (waiting.may_lack_closed ||
+         waiting.start - kMaxPacketGap - past_->longest_lag() <= waiting.since)));
   if (may_be_forgotten && !past_->volleys().settle(waiting.volley, waiting.row, false)) {
     standing = Standing::kUnsure;
   }

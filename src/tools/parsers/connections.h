@@ -55,7 +55,8 @@ class Connections {
     std::function<std::shared_ptr<const CountedLate>(int64_t day)> counted_late;
 
     uint64_t most_waiting = kLongWait;  // In rows, for a flow whose direction is open.
-    bool is_live = false;  // Rows come as they are written, so a pause may part two that belong together.
+    bool is_live =
+        false;  // Rows come as they are written, so a pause may part two that belong together.
     bool keeps_repeats = false;
     Limits limits;
   };
@@ -64,8 +65,8 @@ class Connections {
   Connections(std::shared_ptr<Past> past, Setup setup, Tally& tally)
       : past_(std::move(past)), setup_(std::move(setup)), tally_(tally) {}
 
-  // Takes an entry and its flow, or a row which says that its device had none, and appends the flows
-  // that wait no longer.
+  // Takes an entry and its flow, or a row which says that its device had none, and appends the
+  // flows that wait no longer.
   void add(const Row& row, Flow flow, uint64_t line, std::vector<Flow>& out);
 
   // No row follows for now, so the flows that have waited long enough by this clock wait no longer.
@@ -117,7 +118,7 @@ class Connections {
     kExporter,    // It is a reply if its unknown exporter logs any.
     kVolley,      // It is a reply unless the next rows show a scan from its port.
     kProbe,       // It is a keep-alive of an earlier connection if the server acknowledges it.
-    kProbed,  // It has had its verdict, but that answer may still come.
+    kProbed,      // It has had its verdict, but that answer may still come.
     kLoneEnd,     // Its beginning may be out of sight, if its firewall logs any.
   };
 
@@ -133,10 +134,10 @@ class Connections {
     uint64_t row = 0;       // As the past numbers it, if it has a record.
     uint64_t position = 0;  // Among this log's entries.
     int64_t start = 0;
-    int64_t since = 0;  // As in a Coverage.
-    int64_t began = 0;  // For an end, the earliest beginning of its session.
-    int64_t until = 0;      // In the feed's elapsed time, for the doubts that end with time.
-    uint64_t volley = 0;    // As Volleys::add() gave it.
+    int64_t since = 0;    // As in a Coverage.
+    int64_t began = 0;    // For an end, the earliest beginning of its session.
+    int64_t until = 0;    // In the feed's elapsed time, for the doubts that end with time.
+    uint64_t volley = 0;  // As Volleys::add() gave it.
     uint32_t id = 0;
     uint16_t src_port = 0;
     Doubt doubt = Doubt::kNone;
@@ -144,9 +145,9 @@ class Connections {
     bool is_report = false;
     bool may_lack_opposite = false;  // That may be out of sight.
     bool may_have_lasted = false;    // As in a Connection.
-    bool may_lack_open = false;  // These two are as in a Past.
+    bool may_lack_open = false;      // These two are as in a Past.
     bool may_lack_closed = false;
-    bool is_taken_back = false;      // A later row stands for it.
+    bool is_taken_back = false;  // A later row stands for it.
   };
 
   // How many entries there were at a pause.

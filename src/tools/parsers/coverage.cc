@@ -31,15 +31,16 @@ bool Coverage::Pace::is_steady() const { return records >= kSteadyRecords && las
 void Coverage::take_over(const Device& device) {
   if (device.stretches.empty()) return;
   Clock& clock = clocks_[device.id];
-  if (!clock.tracks.empty() && clock.tracks[clock.current].reached >= device.stretches.back().reached)
+  if (!clock.tracks.empty() &&
+      clock.tracks[clock.current].reached >= device.stretches.back().reached)
     return;
   clock = {.lost = device.lost, .series = device.series, .is_own = clock.is_own};
   for (const Stretch& stretch : device.stretches) {
     clock.tracks.emplace_back(stretch).is_at_seam = true;
   }
   std::ranges::sort(clock.tracks, {}, &Track::first);
-  clock.current =
-      std::ranges::find(clock.tracks, device.stretches.back().first, &Track::first) - clock.tracks.begin();
+  clock.current = std::ranges::find(clock.tracks, device.stretches.back().first, &Track::first) -
+                  clock.tracks.begin();
   if (device.longest_step >= 0) clock.pace = {kSteadyRecords, 2 * kWindow, device.longest_step};
 }
 
@@ -77,10 +78,13 @@ Coverage::Clock Coverage::at_end_of_log(Clock clock) const {
   // Each device's rows may lie below those of the last. Their times then do not add up.
   const int64_t covered = elapsed_ - log_.first_elapsed;
   const int64_t lasted = std::min(covered, log_.latest - log_.earliest);
-  if (covered > lasted + kWindow) track.reached = std::max(track.last, std::min(track.reached, log_.latest));
+  if (covered > lasted + kWindow)
+    track.reached = std::max(track.last, std::min(track.reached, log_.latest));
   // A log of one moment is an exporter's report on a window, and the next comes a window later.
-  track.seam = kMaxSkew + (lasted > kMaxSkew ? std::min(2 * log_.pace.longest_step, lasted) : log_.last_length);
-  track.seam = std::max(track.seam, clock.is_interface ? kMaxSkew + kWindow : std::min(kWindow, lasted / 2));
+  track.seam = kMaxSkew + (lasted > kMaxSkew ? std::min(2 * log_.pace.longest_step, lasted)
+                                             : log_.last_length);
+  track.seam =
+      std::max(track.seam, clock.is_interface ? kMaxSkew + kWindow : std::min(kWindow, lasted / 2));
   for (Track& it : clock.tracks) {
     it.is_at_seam = true;
     it.is_after_gap = false;
@@ -92,7 +96,8 @@ Coverage::Clock Coverage::at_end_of_log(Clock clock) const {
   return clock;
 }
 
-void Coverage::begin_log() {
+void Coverage::begin_log(bool has_late_records) {
+  has_late_records_ |= has_late_records;
   for (Clock& clock : std::views::values(clocks_)) {
     if (clock.is_in_log) clock = at_end_of_log(std::move(clock));
   }
@@ -119,6 +124,7 @@ void Coverage::add(const Sighting& record) {
     log_.series = hash(Key{record.device, static_cast<uint64_t>(record.end)}) | 1;
   }
   note_descent(record.end);
+  has_late_records_ |= record.end + kMaxAnswerTime < log_.previous;
   Clock& clock = clock_of(record);
   const bool is_new = clock.tracks.empty();
   Track& track = track_of(clock, record);
@@ -130,7 +136,8 @@ void Coverage::add(const Sighting& record) {
   reached_ = track.reached;
   for (size_t loss = 0; is_new && loss < lost_.size(); ++loss) {
     if (lost_by_any_[loss]) {
-      clock.lost[loss] = std::max(clock.lost[loss], std::optional(record.end - (elapsed_ - *lost_by_any_[loss])));
+      clock.lost[loss] =
+          std::max(clock.lost[loss], std::optional(record.end - (elapsed_ - *lost_by_any_[loss])));
     }
   }
   lost_ = clock.lost;
@@ -142,7 +149,8 @@ void Coverage::add(const Sighting& record) {
 
 void Coverage::note_descent(int64_t end) {
   auto& [pace, is_unbroken] = log_.descent;
-  is_unbroken = is_unbroken && end <= log_.earliest + kWindow && !pace.is_silence(log_.earliest - end);
+  is_unbroken =
+      is_unbroken && end <= log_.earliest + kWindow && !pace.is_silence(log_.earliest - end);
   if (is_unbroken) pace.add(log_.earliest - end);
 }
 
@@ -209,7 +217,8 @@ Coverage::Track& Coverage::track_of(Clock& clock, const Sighting& record) {
   catch_up(clock);
   if (lies_before_gap(clock)) {
     const Track& track = tracks[clock.current];
-    const bool goes_on = clock.pace.is_steady() && end > track.reached && end < track.last + log_.gap->length / 2;
+    const bool goes_on =
+        clock.pace.is_steady() && end > track.reached && end < track.last + log_.gap->length / 2;
     if (goes_on) {
       log_.gap.reset();  // Only the other device's time has jumped.
     } else if (end > track.reached - (elapsed_ - log_.gap->elapsed)) {
@@ -243,7 +252,8 @@ Coverage::Track& Coverage::track_of(Clock& clock, const Sighting& record) {
 
 // A new device was idle since the log's last gap, unless its first record ends a gap.
 Coverage::Track& Coverage::first_track(Clock& clock, int64_t end) {
-  const int64_t latest_since = end + kFlowAfterlife - (elapsed_ - (log_.gap ? log_.gap->elapsed : log_.whole_since));
+  const int64_t latest_since =
+      end + kFlowAfterlife - (elapsed_ - (log_.gap ? log_.gap->elapsed : log_.whole_since));
   const bool is_behind = !clock.is_interface && end + kWindow < log_.latest;
   Track& track = begin_track(clock, end, is_behind ? latest_since : std::min(end, latest_since));
   track.latest_since = latest_since;
@@ -255,11 +265,14 @@ Coverage::Track& Coverage::first_track(Clock& clock, int64_t end) {
 
 Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   Track& track = clock.tracks[index];
-  if (const std::optional<int64_t> since = std::exchange(track.idle_since, {})) track.since = *since;
+  if (const std::optional<int64_t> since = std::exchange(track.idle_since, {}))
+    track.since = *since;
   int64_t step = end - track.last;
   int64_t ahead = end - track.reached;
-  if (clock.pace.is_steady() || clock.is_interface) track.lead = 0;
-  if (ahead > kMaxAnswerTime && ahead <= track.lead && (!track.is_at_seam || log_.goes_on)) {
+  track.lead = std::min(track.lead, kFlowAfterlife + ahead);
+  if (clock.pace.is_steady() || clock.is_interface || track.lead < 0) track.lead = 0;
+  if (has_late_records_ && ahead > kMaxAnswerTime && ahead <= track.lead &&
+      (!track.is_at_seam || log_.goes_on)) {
     track.since = std::max(track.since, std::min(track.since + ahead, track.latest_since));
     track.lead -= ahead;
     step -= std::exchange(ahead, 0);
@@ -269,11 +282,13 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
                                                   elapsed_ - track.gap_elapsed <= kWindow);
   const bool is_gap =
       track.is_at_seam && !log_.goes_on ? ahead > track.seam
-      : log_.pace.is_steady()           ? log_.pace.is_silence(ahead) && !follows_gap
-                                        : track.seam > 0 && ahead > kWindow + track.seam + 2 * log_.pace.longest_step;
+      : log_.pace.is_steady()
+          ? log_.pace.is_silence(ahead) && !follows_gap
+          : track.seam > 0 && ahead > kWindow + track.seam + 2 * log_.pace.longest_step;
   const bool is_silence = !clock.is_interface && clock.pace.is_silence(step);
   if (is_gap || is_silence) return begin_after_gap(clock, end, step, ahead);
-  if (log_.gap && index < clock.current && step > 0 && clock.tracks[clock.current].last_row == log_.gap->row) {
+  if (log_.gap && index < clock.current && step > 0 &&
+      clock.tracks[clock.current].last_row == log_.gap->row) {
     log_.gap.reset();  // One stray record has shown it.
   }
   clock.pace.add(step);
@@ -319,7 +334,8 @@ Coverage::Track& Coverage::begin_track(Clock& clock, int64_t end, int64_t since)
   clock.current = place - tracks.begin();
   clock.gap_row = rows_;
   clock.elapsed = elapsed_;
-  return *tracks.insert(place, {{end, since, end, end, seam, kFlowAfterlife, since + kFlowAfterlife}, rows_, rows_});
+  return *tracks.insert(
+      place, {{end, since, end, end, seam, kFlowAfterlife, since + kFlowAfterlife}, rows_, rows_});
 }
 
 void Coverage::lose_until(Loss loss, int64_t until) { lose(loss, 0, 0, until); }
@@ -340,7 +356,8 @@ void Coverage::lose(Loss loss, int64_t age, int64_t lag, int64_t until) {
   std::ranges::for_each(std::views::values(clocks_), note);
   note(log_.clock);
   raise(lost_, std::min(until, reached_ - age));
-  raise(lost_by_any_, elapsed_ - std::max({age - lag, int64_t{0}, reached_ - std::min(until, reached_)}));
+  raise(lost_by_any_,
+        elapsed_ - std::max({age - lag, int64_t{0}, reached_ - std::min(until, reached_)}));
 }
 
 std::optional<int64_t> Coverage::time_of(uint32_t device) const {

@@ -44,10 +44,10 @@ class Coverage {
   // What a later reader needs to know of a device. A stored format.
   struct Device {
     uint32_t id = 0;
-    uint32_t series = 0;  // It is equal for devices that share their logs.
+    uint32_t series = 0;        // It is equal for devices that share their logs.
     int64_t longest_step = -1;  // Between its records, or -1 if too few have shown that.
     Losses lost;
-    std::vector<Stretch> stretches;              // The one in use comes last.
+    std::vector<Stretch> stretches;  // The one in use comes last.
   };
 
   // For the devices of earlier readers, before the first log.
@@ -58,7 +58,8 @@ class Coverage {
   // Whether the device has had a record here, or shares its logs with one that has.
   bool is_own(uint32_t device) const;
 
-  void begin_log();
+  // `has_late_records` is whether some are known to wait long in their exporters.
+  void begin_log(bool has_late_records);
   void add(const Sighting& record);
 
   // It has forgotten some connections that had ended by then, by the clock of an unknown device.
@@ -68,8 +69,9 @@ class Coverage {
   // `lag`, so a device that has had few may be that much further than they show.
   void lose_older(Loss loss, int64_t age, int64_t lag);
 
-  // For the device of the last record: whether a record that ended then may be out of sight, whether
-  // a connection that ended then may be forgotten, and the time that the device has reached.
+  // For the device of the last record: whether a record that ended then may be out of sight,
+  // whether a connection that ended then may be forgotten, and the time that the device has
+  // reached.
   bool may_lack(int64_t time) const { return time <= since_ || has_lost(Loss::kRecords, time); }
   bool has_lost(Loss loss, int64_t time) const { return time <= lost_[static_cast<size_t>(loss)]; }
   int64_t since() const { return since_; }
@@ -106,7 +108,7 @@ class Coverage {
     bool is_after_gap = false;  // Its own record has shown that, at this elapsed time.
     int64_t gap_elapsed = 0;
     std::optional<int64_t> idle_since;  // What `since` is, unless its first record ended a gap.
-    bool is_at_seam = false;  // The log in hand has not yet gone on with it.
+    bool is_at_seam = false;            // The log in hand has not yet gone on with it.
   };
 
   // A device's records may leave a stretch and come back: some have a wrong time, the rows of two
@@ -114,14 +116,14 @@ class Coverage {
   struct Clock {
     std::vector<Track> tracks;  // In order of `first`.
     size_t current = 0;
-    int64_t elapsed = 0;  // When the current track's `reached` was brought up to date.
+    int64_t elapsed = 0;   // When the current track's `reached` was brought up to date.
     uint64_t gap_row = 0;  // It has crossed the gaps down to this row.
     Pace pace;
     int64_t last_silence = 0;
     Losses lost;
     uint32_t series = 0;
-    bool is_in_log = false;  // It has had a record in the log in hand, or shares its logs.
-    bool is_own = false;     // The same for any log of this reader.
+    bool is_in_log = false;     // It has had a record in the log in hand, or shares its logs.
+    bool is_own = false;        // The same for any log of this reader.
     bool is_interface = false;  // Its records go to the log's own clock.
   };
 
@@ -136,16 +138,16 @@ class Coverage {
     uint64_t first_row = 0;
     int64_t first_elapsed = 0;
     int64_t whole_since = 0;  // In elapsed time.
-    std::optional<Gap> gap;  // Its last.
-    int64_t first = 0;  // This and the next three are ends.
+    std::optional<Gap> gap;   // Its last.
+    int64_t first = 0;        // This and the next three are ends.
     int64_t earliest = 0;
     int64_t latest = 0;
     int64_t previous = 0;
     int64_t last_length = 0;
     uint32_t series = 0;
     Pace pace;
-    bool goes_on = false;  // From the log before it.
-    Clock clock;           // For exporters with windows, whose devices are interfaces.
+    bool goes_on = false;           // From the log before it.
+    Clock clock;                    // For exporters with windows, whose devices are interfaces.
     std::optional<Stretch> before;  // The latest stretch of those interfaces.
 
     struct Descent {
@@ -171,6 +173,7 @@ class Coverage {
 
   absl::flat_hash_map<uint32_t, Clock> clocks_;
   Log log_;
+  bool has_late_records_ = false;
   uint64_t rows_ = 0;
   int64_t elapsed_ = 0;
   Losses lost_by_any_;  // In elapsed time, for devices that are yet to show.

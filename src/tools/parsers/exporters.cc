@@ -30,7 +30,8 @@ constexpr Exporter kUsual = {
     .zone = "tz",
     .fragment = "fragment_offset frag_offset ip.frag_offset ip_fragment_offset",
     .duration =
-        "td duration dur elapsed elapsed_time elapsed_time_sec duration_s duration_sec duration_secs "
+        "td duration dur elapsed elapsed_time elapsed_time_sec duration_s duration_sec "
+        "duration_secs "
         "duration_seconds duration_ms duration_msec duration_millis dur_ms elapsed_ms duration_us "
         "duration_ns",
     .packets = "ipkt in_packets in_pkts packets pkts",

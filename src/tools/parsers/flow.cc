@@ -268,7 +268,8 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
     protocol = fields[kUdpPort].empty() ? columns.protocol : kUdp;
   }
   const bool is_said_open = protocol == kTcp && is_among(fields[kEndReason], exporter.open_values);
-  const bool has_start = columns.ts_is_start && !(columns.start_is_guessed && fields[kArrival].empty());
+  const bool has_start =
+      columns.ts_is_start && !(columns.start_is_guessed && fields[kArrival].empty());
   Sighting record{
       .start = static_cast<int64_t>(row.seconds) * kSecond + microseconds_of(fields[kTs]),
       .packets = whole_number(fields[kPackets]),
@@ -281,7 +282,7 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
                     is_among(fields[kSampled], "1 true SFLOW_5"),
       .has_start = has_start,
       .dates_session = (exporter.unit == Unit::kSession && !fields[kDuration].empty()) ||
-                      (exporter.unit != Unit::kFlow && columns.ts_is_named_start && has_start),
+                       (exporter.unit != Unit::kFlow && columns.ts_is_named_start && has_start),
       .has_both_ways = exporter.unit == Unit::kSession || !is_unset(fields[kReplyPackets]),
       .is_said_open = is_said_open,
       .has_windows = exporter.has_windows,
@@ -313,8 +314,8 @@ Sighting sighting_of(const Row& row, int64_t arrival, const Fields& fields, Deci
 }
 
 // For a row which says that its device had no flow, and so that no record is missing.
-std::optional<Sighting> idle_sighting(const Fields& fields, DecimalMark mark, const Columns& columns,
-                                      const Options& options) {
+std::optional<Sighting> idle_sighting(const Fields& fields, DecimalMark mark,
+                                      const Columns& columns, const Options& options) {
   const Exporter& exporter = *columns.exporter;
   if (!is_among(fields[kKind], exporter.idle_kinds)) return {};
   const int64_t start = time_of(fields, kTs, mark, columns, options);

@@ -70,7 +70,7 @@ struct Row {
   double count = 1;
   uint64_t seconds = 0;              // A flow's time before it is binned.
   std::optional<Sighting> sighting;  // If other rows may be of the same connection. For kZero,
-// it says that a device had no flow at some time.
+                                     // it says that a device had no flow at some time.
   Ends ends;                         // Those of the sighting.
   std::string_view text;             // Its part of the line, if it is one of several.
   std::vector<Row> rows;             // Those of a line that has several.

@@ -56,12 +56,12 @@ struct Handover {
 
   Starts starts;  // It comes first, so its pages stay as they are while a log grows.
   bool has_begins = false;
-  uint32_t last_log = 0;                     // As Span::name() gives it.
+  uint32_t last_log = 0;  // As Span::name() gives it.
   std::vector<OldStretch> old_stretches;
   Open open;
   std::vector<Ended> ended;
   wire::Added<std::vector<Coverage::Device>> devices;
-  wire::Added<int64_t> lasted;  // The time that the last log covered.
+  wire::Added<int64_t> lasted;       // The time that the last log covered.
   wire::Added<int64_t> longest_lag;  // This and the rest are as in a Past.
   wire::Added<bool> has_last_acks;
   wire::Added<bool> has_copies;

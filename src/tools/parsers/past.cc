@@ -41,7 +41,7 @@ uint64_t aside_key(uint64_t ends, bool client_is_first, int64_t start) {
 // Gathers when forgotten connections had ended, each by its own device's clock.
 class Past::Forgetting {
  public:
-  explicit Forgetting(const Past& past) : lag_(past.longest_lag_) {
+  explicit Forgetting(const Past& past) {
     for (const auto& [observer, device] : past.devices_) {
       if (const std::optional<int64_t> now = past.coverage_.time_of(device)) nows_[observer] = *now;
     }
@@ -59,18 +59,19 @@ class Past::Forgetting {
     latest = std::max(latest, std::optional(connection.end() - now.value_or(0)));
   }
 
-  void tell(Coverage& coverage) const {
+  void tell(Coverage& coverage, int64_t lag) const {
     for (size_t at = 0; at < ends_.size(); ++at) {
-      if (const std::optional<int64_t> end = ends_[at]) coverage.lose_until(static_cast<Loss>(at), *end);
-      if (const std::optional<int64_t> end = before_now_[at]) coverage.lose_older(static_cast<Loss>(at), -*end, lag_);
+      if (const std::optional<int64_t> end = ends_[at])
+        coverage.lose_until(static_cast<Loss>(at), *end);
+      if (const std::optional<int64_t> end = before_now_[at])
+        coverage.lose_older(static_cast<Loss>(at), -*end, lag);
     }
   }
 
  private:
-  int64_t lag_;
   absl::flat_hash_map<uint16_t, int64_t> nows_;  // By observer.
-  Coverage::Losses ends_;        // Of those whose device's time is not known.
-  Coverage::Losses before_now_;  // Of the others, less that time.
+  Coverage::Losses ends_;                        // Of those whose device's time is not known.
+  Coverage::Losses before_now_;                  // Of the others, less that time.
 };
 
 void Past::take_over(const Handover& handover) {
@@ -106,7 +107,8 @@ Past::Need Past::need_of(const Connection& it, int64_t now) const {
                       silent <= (it.is_tcp || it.has_reports ? kMaxSilence : kMaxReportGap);
   if (is_due) return Need::kOpen;
   const bool may_have_late_record = has_copies_ || (has_last_acks_ && loss_of(it) == Loss::kClosed);
-  return silent <= kMaxAnswerTime + (may_have_late_record ? longest_lag_ : 0) ? Need::kRecent : Need::kNone;
+  return silent <= kMaxAnswerTime + (may_have_late_record ? longest_lag_ : 0) ? Need::kRecent
+                                                                              : Need::kNone;
 }
 
 // Such a handover stays in the cluster, so what it has brought is not handed on.
@@ -140,13 +142,20 @@ Handover Past::hand_over(const Span& log) const {
     if (loss_of(it) == Loss::kClosed) losses.add(Loss::kClosed, it);
     losses.add(Loss::kCopied, it);
   }
+  Coverage coverage = coverage_;
+  losses.tell(coverage, 0);  // Their age has allowed for the lag.
+  losses = Forgetting(*this);
   Handover handover{.starts = other_runs_.own(),
                     .has_begins = has_begins_,
                     .last_log = last_log_,
                     .lasted = {coverage_.elapsed_in_log()},
-                    .longest_lag = {longest_lag_}, .has_last_acks = {has_last_acks_}, .has_copies = {has_copies_}, .dates_sessions = {dates_sessions_}};
+                    .longest_lag = {longest_lag_},
+                    .has_last_acks = {has_last_acks_},
+                    .has_copies = {has_copies_},
+                    .dates_sessions = {dates_sessions_}};
   for (auto& list : lists) {
-    const size_t most = &list == &lists.back() && !has_last_acks_ && !has_copies_ ? kTellingRows : list.size();
+    const size_t most =
+        &list == &lists.back() && !has_last_acks_ && !has_copies_ ? kTellingRows : list.size();
     const size_t room = limits_.handed_over - handover.open.all.size();
     const auto end = list.begin() + static_cast<ptrdiff_t>(std::min({list.size(), most, room}));
     std::ranges::nth_element(list, end, std::greater(), [](const auto& it) {
@@ -159,9 +168,9 @@ Handover Past::hand_over(const Span& log) const {
       if (&list == &lists.back()) losses.add(Loss::kCopied, it);
     }
   }
-  Coverage coverage = coverage_;
-  losses.tell(coverage);
-  if (forgot_at_) coverage.lose_older(Loss::kCopied, coverage_.elapsed() - *forgot_at_, longest_lag_);
+  losses.tell(coverage, longest_lag_);
+  if (forgot_at_)
+    coverage.lose_older(Loss::kCopied, coverage_.elapsed() - *forgot_at_, longest_lag_);
   handover.devices.value = coverage.devices();
   std::erase_if(handover.devices.value, [&](const Coverage::Device& it) {
     return !coverage_.is_own(it.id) && !inherited.contains(it.id);
@@ -171,11 +180,11 @@ Handover Past::hand_over(const Span& log) const {
   return handover;
 }
 
-uint32_t Past::begin_log(uint32_t name, const Sighting& first) {
-  log_first_ = first.end;
-  coverage_.begin_log();
+uint32_t Past::begin_log(const Span& start) {
+  log_first_ = start.first_record().end;
+  coverage_.begin_log(start.has_late_records() || longest_lag_ > kMaxAnswerTime);
   if (keeps_ended_) departed_.forget_until(log_first_ - kFlowAfterlife);
-  return std::exchange(last_log_, name);
+  return std::exchange(last_log_, start.name());
 }
 
 void Past::next_row(const Sighting& record) {
@@ -188,7 +197,11 @@ void Past::next_row(const Sighting& record) {
   dates_sessions_ |= record.phase == Phase::kEnd && record.has_start && record.end > record.start;
   has_both_ways_ |= record.shows_both_ways;
   note_idle(record);
-  longest_lag_ = std::clamp(coverage_.reached() - record.end, longest_lag_, kFlowAfterlife);
+  // All of a router's records may wait alike, which shows only beside another's.
+  const int64_t behind = std::exchange(last_end_, record.end) - record.end;
+  const int64_t lag =
+      std::max(coverage_.reached() - record.end, behind <= kFlowAfterlife ? behind : 0);
+  longest_lag_ = std::clamp(lag, longest_lag_, kFlowAfterlife);
 }
 
 void Past::note_idle(const Sighting& record) {
@@ -197,19 +210,23 @@ void Past::note_idle(const Sighting& record) {
   const int64_t now = coverage_.elapsed();
   if (!milestones_.empty() && now < milestones_.back().first + kMaxSkew) return;
   milestones_.emplace_back(now, rows_);
-  while (milestones_.size() > 1 && milestones_[1].first + kFlowAfterlife < now) milestones_.pop_front();
+  while (milestones_.size() > 1 && milestones_[1].first + kFlowAfterlife < now)
+    milestones_.pop_front();
 }
 
 void Past::note_further(const Connection& connection, const Sighting& record) {
-  has_last_acks_ = has_last_acks_ || (connection.is_closed() && midway_of(record) == Midway::kPerhaps);
+  has_last_acks_ =
+      has_last_acks_ || (connection.is_closed() && midway_of(record) == Midway::kPerhaps);
   has_copies_ |= record.observer != connection.observer;
   dates_sessions_ |= connection.phase == Phase::kBegin && record.phase == Phase::kEnd &&
-                     record.start == connection.start && coverage_.reached() > record.end + kMaxSkew;
+                     record.start == connection.start &&
+                     coverage_.reached() > record.end + kMaxSkew;
 }
 
 void Past::note_ended(const Handover::Ended& ended) {
   const uint64_t session = ended_.size() < limits_.handed_over ? ended.session : 0;
-  Handover::Ended& kept = ended_.try_emplace(session, session, ended.from, ended.until).first->second;
+  Handover::Ended& kept =
+      ended_.try_emplace(session, session, ended.from, ended.until).first->second;
   if (session == 0) kept = {0, std::min(kept.from, ended.from), std::max(kept.until, ended.until)};
 }
 
@@ -310,14 +327,14 @@ void Past::forget_oldest() {
     if (awaits_copy(connection)) {
       for (const int64_t start : {connection.earliest(), connection.start}) {
         departed_.add({it.first, start, connection.observer, connection.client_is_first},
-keeps_ended_ ? connection.end() : coverage_.elapsed());
+                      keeps_ended_ ? connection.end() : coverage_.elapsed());
       }
     }
     if (is_open(connection)) losses.add(Loss::kRecords, connection);
     losses.add(loss_of(connection), connection);
     return true;
   });
-  losses.tell(coverage_);
+  losses.tell(coverage_, longest_lag_);
   forgot_at_ = coverage_.elapsed();
   room_ = std::max(limits_.connections / 4, connections_.size() * 5 / 4);
 }

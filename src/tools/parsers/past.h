@@ -40,7 +40,7 @@ class Past {
   bool may_scatter_pairs() const { return is_scattered_ && may_be_one_way_; }
 
   // Notes the name of the log whose rows come next, and returns that of the one before, or 0.
-  uint32_t begin_log(uint32_t name, const Sighting& first);
+  uint32_t begin_log(const Span& start);
   bool has_log() const { return groups_ != 0; }
 
   // Numbers the rows, from 1 and across logs.
@@ -62,7 +62,8 @@ class Past {
 
   // The same for one that had just closed.
   bool may_lack_closed(const Sighting& record) const {
-    return is_scattered_ || coverage_.has_lost(Coverage::Loss::kClosed, record.start - kMaxPacketGap);
+    return is_scattered_ ||
+           coverage_.has_lost(Coverage::Loss::kClosed, record.start - kMaxPacketGap);
   }
 
   // The same for a start that may be a copy of another observer's.
@@ -72,7 +73,9 @@ class Past {
   }
 
   // Whether a bare ACK may well be the last of a connection. In a tiny log it is a probe.
-  bool may_have_last_acks() const { return has_last_acks_ || records_ > (has_pairs() ? kTellingRows / 8 : kTellingRows); }
+  bool may_have_last_acks() const {
+    return has_last_acks_ || records_ > (has_pairs() ? kTellingRows / 8 : kTellingRows);
+  }
 
   // The longest that a record has waited in its exporter.
   int64_t longest_lag() const { return longest_lag_; }
@@ -80,7 +83,8 @@ class Past {
   // For the first record of another observer's copy.
   void note_copy() { has_copies_ = true; }
 
-  // Whether the end of a session has the time of its beginning. NetFlow's events may have their own.
+  // Whether the end of a session has the time of its beginning. NetFlow's events may have their
+  // own.
   bool dates_sessions() const { return dates_sessions_; }
 
   // Learns these from a record that goes on with a connection.
@@ -180,7 +184,8 @@ class Past {
   absl::flat_hash_map<uint64_t, Handover::Ended> ended_;
   absl::flat_hash_map<uint16_t, uint32_t> devices_;  // By observer, or 0 if it has several.
   std::vector<Loan> loans_;
-  std::deque<std::pair<int64_t, uint64_t>> milestones_;  // Elapsed times of the last minutes, and `rows_` then.
+  std::deque<std::pair<int64_t, uint64_t>>
+      milestones_;  // Elapsed times of the last minutes, and `rows_` then.
   Coverage coverage_;
   Volleys volleys_;
   Departed departed_;
@@ -192,8 +197,9 @@ class Past {
   uint64_t far_pairs_ = 0;
   uint64_t groups_ = 0;
   uint32_t last_log_ = 0;
-  int64_t log_first_ = 0;  // The end of the first record of the log in hand.
+  int64_t log_first_ = 0;             // The end of the first record of the log in hand.
   std::optional<int64_t> forgot_at_;  // In elapsed time. `departed_` is not handed over.
+  int64_t last_end_ = 0;
   int64_t longest_lag_ = 0;
   int64_t longest_cut_ = 0;
   int64_t paired_ = 0;

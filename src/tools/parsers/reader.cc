@@ -22,17 +22,20 @@ Reader::Reader(const Options& options, Setup setup)
       date_before_(setup.date),
       header_(std::move(setup.header)),
       format_(format_for({}, header_, options)),
-      connections_(std::move(setup.past),
-                   {.recall =
-setup.recall ? [this, recall = setup.recall](const Span& start) { return recall(start, header_); } : decltype(Connections::Setup::recall)(),
-                    .has_begins = [this, ask = std::move(setup.has_begins)](
-                                      const Sighting& end) { return ask && ask(end, header_); },
-                    .counted_late = [this, ask = std::move(setup.counted_late)](
-                                        int64_t day) { return ask ? ask(day, header_) : nullptr; },
-                    .most_waiting = setup.most_waiting,
-                    .is_live = setup.is_live,
-.keeps_repeats = options.all_records, .limits = options.limits},
-                   tally_),
+      connections_(
+          std::move(setup.past),
+          {.recall = setup.recall ? [this, recall = setup.recall](
+                                        const Span& start) { return recall(start, header_); }
+                                  : decltype(Connections::Setup::recall)(),
+           .has_begins = [this, ask = std::move(setup.has_begins)](
+                             const Sighting& end) { return ask && ask(end, header_); },
+           .counted_late = [this, ask = std::move(setup.counted_late)](
+                               int64_t day) { return ask ? ask(day, header_) : nullptr; },
+           .most_waiting = setup.most_waiting,
+           .is_live = setup.is_live,
+           .keeps_repeats = options.all_records,
+           .limits = options.limits},
+          tally_),
       complaints_(std::move(setup.complain)),
       bare_rows_are_others_(is_named_as_other_zeek_log(setup.name)) {}
 
@@ -220,7 +223,8 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
   complaints_.flush();
   if (!has_format_) has_format_ = format_->doubt().empty() && row.kind != Kind::kOther;
   if (row.kind != Kind::kEntry) {
-    if (row.kind == Kind::kZero && row.sighting) connections_.add(row, {.record = index}, lines_, out.flows);
+    if (row.kind == Kind::kZero && row.sighting)
+      connections_.add(row, {.record = index}, lines_, out.flows);
     ++(row.kind == Kind::kPortless ? tally_.portless
        : row.kind == Kind::kOther  ? tally_.others
        : row.kind == Kind::kRepeat ? tally_.repeats

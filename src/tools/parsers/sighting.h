@@ -72,8 +72,8 @@ struct Sighting {
   Phase phase = Phase::kNone;
   Way way = Way::kUnknown;
   bool is_sampled = false;
-  bool has_start = false;     // `start` is when the flow began, and not when it was logged.
-  bool dates_session = false;  // It is an event, and `start` is surely that of its session.
+  bool has_start = false;         // `start` is when the flow began, and not when it was logged.
+  bool dates_session = false;     // It is an event, and `start` is surely that of its session.
   bool has_both_ways = false;     // Its flags are also those of the answers.
   bool shows_both_ways = false;   // Its count of the answers is no mere repeat of its own.
   bool was_acknowledged = false;  // It counts answers, and none of them was RST.

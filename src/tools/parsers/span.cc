@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <ranges>
 #include <vector>
 
 #include "base/key.h"
@@ -19,8 +20,9 @@ void Span::align(std::span<Span> spans) {
     }
   }
   std::vector<uint32_t> devices;
-  for (const auto& [device, own] : samples) devices.push_back(device);
-  std::ranges::stable_sort(devices, std::greater(), [&](uint32_t it) { return samples[it].size(); });
+  std::ranges::copy(std::views::keys(samples), std::back_inserter(devices));
+  std::ranges::stable_sort(devices, std::greater(),
+                           [&](uint32_t it) { return samples[it].size(); });
   std::map<uint32_t, int64_t> shifts;
   for (const uint32_t device : devices) {
     std::vector<int64_t> leads;
@@ -29,7 +31,8 @@ void Span::align(std::span<Span> spans) {
       std::optional<int64_t> others;
       for (const Times& it : sample) {
         if (it.device == device) own = std::max(own, std::optional(it.end));
-        if (shifts.contains(it.device)) others = std::max(others, std::optional(it.end + shifts[it.device]));
+        if (shifts.contains(it.device))
+          others = std::max(others, std::optional(it.end + shifts[it.device]));
       }
       if (own && others) leads.push_back(*others - *own);
     }
@@ -40,13 +43,16 @@ void Span::align(std::span<Span> spans) {
   for (Span& span : spans) {
     if (span.is_empty() || span.first_record_.has_windows) continue;
     for (const std::span<Times> sample : {top_of(span), bottom_of(span)}) {
-      const uint32_t busiest =
-          std::ranges::max(sample, {}, [&](const Times& it) { return std::pair(samples[it.device].size(), it.device); }).device;
+      const uint32_t busiest = std::ranges::max(sample, {}, [&](const Times& it) {
+                                 return std::pair(samples[it.device].size(), it.device);
+                               }).device;
       std::vector<Times> own;
       for (const Times& it : sample) {
-        if (it.device == busiest) own.push_back({it.start + shifts[busiest], it.end + shifts[busiest]});
+        if (it.device == busiest)
+          own.push_back({it.start + shifts[busiest], it.end + shifts[busiest]});
       }
-      for (size_t at = 0; at < sample.size(); ++at) sample[at] = own[at * own.size() / sample.size()];
+      for (size_t at = 0; at < sample.size(); ++at)
+        sample[at] = own[at * own.size() / sample.size()];
     }
   }
 }
@@ -68,8 +74,16 @@ int64_t Span::last_end() const { return latest(bottom(), &Times::end); }
 
 std::optional<int64_t> Span::first_of(uint32_t device) const {
   std::vector<Times> own;
-  std::ranges::copy_if(top(), std::back_inserter(own), [&](const Times& it) { return it.device == device; });
+  std::ranges::copy_if(top(), std::back_inserter(own),
+                       [&](const Times& it) { return it.device == device; });
   return own.empty() ? std::nullopt : std::optional(latest(own, &Times::end));
+}
+
+bool Span::has_late_records() const {
+  const Sample first = Sample(top_).first(std::min<uint64_t>(records_, kSample));
+  return std::ranges::adjacent_find(first, [](const Times& it, const Times& next) {
+           return next.end + kMaxAnswerTime < it.end;
+         }) != first.end();
 }
 
 int64_t Span::surely_reached() const {

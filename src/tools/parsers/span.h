@@ -34,6 +34,9 @@ class Span {
   // The former by one device's clock, if that has some of those records.
   std::optional<int64_t> first_of(uint32_t device) const;
 
+  // Whether some of its first records ended well before those above them.
+  bool has_late_records() const;
+
   // The time at which its last records had ended.
   int64_t last_end() const;
 

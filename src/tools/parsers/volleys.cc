@@ -89,7 +89,8 @@ uint64_t Volleys::add_segment(const Sighting& record, std::span<const Key> cell,
   const bool keeps_host = std::exchange(volley.dst, dst) == dst && port < 32768;
   const bool keeps_port = std::exchange(volley.src_port, record.src_port) == record.src_port;
   const bool is_alike = volley.keeps_size(record, port) && keeps_port && volley.size > 0;
-  const bool is_lone_data = record.packets == 1 && (record.flags & (kFin | kRst)) == 0 && midway_of(record) == Midway::kYes;
+  const bool is_lone_data = record.packets == 1 && (record.flags & (kFin | kRst)) == 0 &&
+                            midway_of(record) == Midway::kYes;
   const bool fits = is_alike || keeps_host || is_lone_data;
   volley.score_target(cell[flows::kDst], fits);
   return fits || volley.score >= kScan ? source : 0;

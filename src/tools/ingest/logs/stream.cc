@@ -55,7 +55,8 @@ Stream::Stream(Input input, Scanner::Setup setup, Memory memory, const LogFile* 
       header_(setup.reader.header),
       memory_(std::move(memory)),
       input_(std::move(input)),
-      scanner_(input_, run.plan.options, completed(std::move(setup), run, memory_, file == nullptr)),
+      scanner_(input_, run.plan.options,
+               completed(std::move(setup), run, memory_, file == nullptr)),
       old_logs_(run, header_, listener),
       joins_(run, file),
       outbox_(run.traffic, run.catalog, sent, file == nullptr) {

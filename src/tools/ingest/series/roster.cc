@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <future>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "tools/ingest/series/chains.h"
@@ -27,20 +28,23 @@ struct Roster::Head {
   uint64_t pages = 0;
   Bytes text;  // The first of those bytes.
 
-  // A few of its feed's devices, each with the time at which the log ended by its own clock. Release
-  // 0.8.0 wrote none.
+  // A few of its feed's devices, each with the time at which the log ended by its own clock.
+  // Release 0.8.0 wrote none.
   wire::Added<std::map<uint32_t, int64_t>> devices;
   wire::Added<int64_t> lasted;  // As in the handover.
 
   // That release cannot read a handover with devices, and so must take it for a torn one.
-  uint64_t checksum_of(BytesView bytes) const { return tidecp::checksum(bytes) + !devices.value.empty(); }
+  uint64_t checksum_of(BytesView bytes) const {
+    return tidecp::checksum(bytes) + !devices.value.empty();
+  }
 
   // How far it ended before another log of its feed began. Nothing if that is of another feed.
   std::optional<int64_t> lead_on(const Head& later) const {
     for (const auto& [id, end] : later.devices.value) {
       const auto own = devices.value.find(id);
       if (own == devices.value.end()) continue;
-      return id == 0 ? std::min(later.first, later.last) - last_end : end - later.lasted.value - own->second;
+      return id == 0 ? std::min(later.first, later.last) - last_end
+                     : end - later.lasted.value - own->second;
     }
     return {};
   }
@@ -55,7 +59,7 @@ namespace {
 
 constexpr uint32_t kFormat = 1;
 constexpr size_t kPlaces = 1 << 14;  // For the rosters of one sensor, site and reading.
-constexpr size_t kMostOfFeed = 64;  // So many are kept for one feed, and read for one log.
+constexpr size_t kMostOfFeed = 64;   // So many are kept for one feed.
 constexpr size_t kNamedDevices = 8;
 constexpr int kAttempts = 3;
 constexpr size_t kPageBytes = 768;  // The cluster takes 1,024 characters.
@@ -84,7 +88,8 @@ std::map<uint32_t, int64_t> ends_of(const Handover& handover, size_t most) {
 }
 
 // From the end of one log to the start of another, by the clocks of the named devices of both.
-std::optional<int64_t> pause_after(const std::map<uint32_t, int64_t>& ends, const parsers::Span& start) {
+std::optional<int64_t> pause_after(const std::map<uint32_t, int64_t>& ends,
+                                   const parsers::Span& start) {
   std::optional<int64_t> longest;  // A record may have waited in its exporter.
   for (const auto& [device, end] : ends) {
     const std::optional<int64_t> first = device != 0 ? start.first_of(device) : std::nullopt;
@@ -151,68 +156,83 @@ std::optional<Handover> Roster::read(const Head& head, size_t place, std::string
   return wire::decode<Handover>(bytes);
 }
 
+// The places of the log's own devices come first, and then the nearest in time.
+std::vector<size_t> Roster::candidates(const Heads& heads, const parsers::Span& start) {
+  std::vector<std::tuple<bool, bool, int64_t, size_t>> ranks;
+  const int64_t first = start.first();
+  for (const auto& [place, head] : heads.by_place) {
+    if (head.name == start.name()) continue;
+    ranks.emplace_back(!pause_after(head.devices.value, start),
+                       (head.groups >> parsers::group_of(start.first_record()) & 1) == 0,
+                       std::abs(head.last_end - first), place);
+  }
+  std::ranges::sort(ranks);
+  const auto places = ranks | std::views::take(2 * kMostOfFeed) | std::views::elements<3>;
+  return {places.begin(), places.end()};
+}
+
+// A log that goes on from another has taken over its connections. If that one is of this log's
+// time, it is some other device's, and so is the log that it follows.
+bool Roster::is_other_devices(const Head& head, const Heads& heads, const parsers::Span& start) {
+  const int64_t first = start.first();
+  return !start.first_record().names_observer &&
+         std::ranges::any_of(heads.by_place, [&](const auto& it) {
+           const Head& next = it.second;
+           return next.follows == head.name && next.name != start.name() &&
+                  next.first <= first + kMaxDisorder;
+         });
+}
+
+std::optional<Handover> Roster::recall_one(const Heads& heads, size_t place,
+                                           const parsers::Span& start, std::string_view header,
+                                           bool may_follow) {
+  const Head& head = heads.by_place.at(place);
+  const int64_t first = start.first();
+  std::optional<Handover> handover;
+  std::optional<int64_t> pause = pause_after(head.devices.value, start);
+  if (!pause && head.devices.value.size() == kNamedDevices) {
+    handover = read(head, place, header);
+    if (handover) pause = pause_after(ends_of(*handover, SIZE_MAX), start);
+  }
+  // The other log's times, by the clock of `first`.
+  const int64_t last_end = pause ? first - *pause : head.last_end;
+  const Times times =
+      pause ? Times{last_end - head.lasted.value, last_end} : Times{head.first, head.last};
+  // A device writes no two logs side by side, but its first records may have waited.
+  const bool is_before = pause ? *pause >= -parsers::kFlowAfterlife
+                               : times.first <= first + kMaxDisorder &&
+                                     !are_concurrent(times, {first, first + parsers::kMaxSilence});
+  const bool follows = may_follow && is_before && first <= last_end + parsers::kMaxSilence;
+  const bool may_end_own =
+      head.has_ended && std::abs(times.first - first) <= 2 * parsers::kMaxSilence;
+  const bool may_share_flows = may_follow && head.first_start != 0 &&
+                               times.first <= first + parsers::kMaxSilence &&
+                               first <= last_end + parsers::kMaxReportGap;
+  if (!follows && !may_end_own && !may_share_flows) return {};
+  if (!handover) handover = read(head, place, header);
+  if (!handover) return {};
+  if (!may_share_flows) handover->starts = {};
+  if (!follows)
+    return Handover{.starts = std::move(handover->starts), .ended = std::move(handover->ended)};
+  if (pause) return handover;
+  if (is_other_devices(head, heads, start)) {
+    handover->devices = {};
+    handover->last_log = 0;
+  }
+  // After a late log, some may be of the very log that asks.
+  std::erase_if(handover->open.all,
+                [&](const auto& it) { return it.second.start > first + kMaxDisorder; });
+  return handover;
+}
+
 std::vector<Handover> Roster::recall(const parsers::Span& start, std::string_view header,
                                      absl::FunctionRef<bool(uint32_t)> may_follow) {
-  const int64_t first = start.first();
   const Heads heads = list_heads(header);
-  // A log that goes on from another has taken over its connections. If that one is of this log's
-  // time, it is some other device's, and so is the log that it follows.
-  const auto was_followed = [&](const Head& head) {
-    return std::ranges::any_of(heads.by_place, [&](const auto& it) {
-      const Head& next = it.second;
-      return next.follows == head.name && next.name != start.name() &&
-             next.first <= first + kMaxDisorder;
-    });
-  };
-  // Those of the log's own device come first, and then the nearest in time.
-  std::vector<std::pair<size_t, const Head*>> ranked;
-  for (const auto& [place, head] : heads.by_place) ranked.emplace_back(place, &head);
-  const auto is_in_group = [&](const Head& it) {
-    return (it.groups >> parsers::group_of(start.first_record()) & 1) != 0;
-  };
-  std::ranges::stable_sort(ranked, {}, [&](const auto& it) {
-    const Head& head = *it.second;
-    return std::tuple(!pause_after(head.devices.value, start), !is_in_group(head), std::abs(head.last_end - first));
-  });
   std::vector<Handover> handovers;
-  size_t unread = kMostOfFeed;
-  for (const auto& [place, found] : ranked) {
-    if (handovers.size() == kMostOfFeed) break;
-    const Head& head = *found;
-    if (head.name == start.name()) continue;
-    std::optional<Handover> handover;
-    std::optional<int64_t> pause = pause_after(head.devices.value, start);
-    if (!pause && head.devices.value.size() == kNamedDevices && unread > 0) {
-      --unread;
-      handover = read(head, place, header);
-      if (handover) pause = pause_after(ends_of(*handover, SIZE_MAX), start);
-    }
-    // The other log's times, by the clock of `first`.
-    const int64_t last_end = pause ? first - *pause : head.last_end;
-    const Times times = pause ? Times{last_end - head.lasted.value, last_end} : Times{head.first, head.last};
-    // A device writes no two logs side by side, but its first records may have waited.
-    const bool is_before = pause ? *pause >= -parsers::kFlowAfterlife
-                                 : times.first <= first + kMaxDisorder && !are_concurrent(times, {first, first + parsers::kMaxSilence});
-    const bool follows = is_before && first <= last_end + parsers::kMaxSilence && may_follow(head.mark);
-    const bool may_end_own = head.has_ended && std::abs(times.first - first) <= 2 * parsers::kMaxSilence;
-    const bool may_share_flows = head.first_start != 0 && times.first <= first + parsers::kMaxSilence &&
-                                 first <= last_end + parsers::kMaxReportGap && may_follow(head.mark);
-    if (!follows && !may_end_own && !may_share_flows) continue;
-    if (!handover) handover = read(head, place, header);
-    if (!handover) continue;
-    if (!may_share_flows) handover->starts = {};
-    if (!follows) {
-      *handover = {.starts = std::move(handover->starts), .ended = std::move(handover->ended)};
-    }
-    if (!pause && was_followed(head) && !start.first_record().names_observer) {
-      handover->devices = {};
-      handover->last_log = 0;
-    }
-    // After a late log, some may be of the very log that asks.
-    if (!pause) {
-      std::erase_if(handover->open.all, [&](const auto& it) { return it.second.start > first + kMaxDisorder; });
-    }
-    handovers.push_back(std::move(*handover));
+  for (const size_t place : candidates(heads, start)) {
+    const bool is_allowed = may_follow(heads.by_place.at(place).mark);
+    if (std::optional<Handover> it = recall_one(heads, place, start, header, is_allowed))
+      handovers.push_back(*std::move(it));
   }
   std::ranges::reverse(handovers);  // The last one names the log that this one follows.
   return handovers;
@@ -230,7 +250,10 @@ size_t Roster::place_for(const Head& own, const Heads& heads, int attempt) {
     const bool is_of_feed = is_old || lead;
     const bool is_spent = is_old || (it.name != own.follows && lead > kMaxDisorder);
     of_feed += is_of_feed;
-    best = std::min(best, {it.name == own.name ? kSameLog : is_spent ? kSpent : is_of_feed ? kOfFeed : kOther,
+    best = std::min(best, {it.name == own.name ? kSameLog
+                           : is_spent          ? kSpent
+                           : is_of_feed        ? kOfFeed
+                                               : kOther,
                            it.last_end, place});
   }
   const auto [fitness, time, taken] = best;

@@ -28,6 +28,11 @@ class Roster {
   // Of the heads if `place` is unset, and otherwise of the pages of that head.
   std::string prefix_of(std::string_view header, std::optional<size_t> place) const;
   Heads list_heads(std::string_view header);
+  static std::vector<size_t> candidates(const Heads& heads, const parsers::Span& start);
+  static bool is_other_devices(const Head& head, const Heads& heads, const parsers::Span& start);
+  std::optional<parsers::Handover> recall_one(const Heads& heads, size_t place,
+                                              const parsers::Span& start, std::string_view header,
+                                              bool may_follow);
   static size_t place_for(const Head& own, const Heads& heads, int attempt);
   void write(Head head, BytesView bytes, const Heads& heads, size_t place, const Extent& log,
              std::string_view header);
