@@ -60,15 +60,16 @@ def test_routers_that_share_no_flow_stay_exact(start_cluster: StartCluster, tmp_
 
 
 @pytest.mark.previous
-@pytest.mark.skipif("TIDECP_PREVIOUS" not in os.environ, reason="it needs release 0.7.0")
+@pytest.mark.skipif("TIDECP_PREVIOUS" not in os.environ, reason="it needs the last release")
 @pytest.mark.parametrize("is_given_again", [False, True])
 def test_a_backfill_may_go_on_after_the_upgrade(
     start_cluster: StartCluster, tmp_path: Path, is_given_again: bool
 ) -> None:
-    """0.7.0 counts what is open at the start of the newest log."""
+    """0.7.0 counts what is open at the start of the newest log, and later releases store it as unsure."""
     first, second = (
         [nfdump(time=time, last=iso(time + 299), tcp_flags=flags, in_packets=99)]
         for time, flags in ((T, "...AP.S."), (T + 300, "...AP..."))
     )
     runs = (Path(os.environ["TIDECP_PREVIOUS"]), second), (TIDECP, first)
-    assert stored_after(start_cluster, tmp_path, *runs, sends_folder=is_given_again) == (1, 0)
+    is_070 = "0.7.0" in subprocess.run([runs[0][0], "--version"], capture_output=True, text=True, check=True).stdout
+    assert stored_after(start_cluster, tmp_path, *runs, sends_folder=is_given_again) == (1, 0 if is_070 else 1)
