@@ -130,7 +130,7 @@ double room_used(const Summary& summary) {
 Need need(const Summary& summary) {
   const Accounts& accounts = summary.accounts;
   const double used = room_used(summary);
-  if (!accounts.trusted() || is_inherited(summary) || is_doubtful(summary) || used > 1 ||
+  if (!accounts.trusted() || is_unsearched(summary) || is_doubtful(summary) || used > 1 ||
       unswept(accounts) > kOverdue * accounts.sweep_after || uncertainty(summary) > kTooUncertain) {
     return Need::kRefreshNow;
   }

@@ -46,9 +46,14 @@ Model distrust(Model model, ComponentId least_new_id) {
   return model;
 }
 
-bool is_inherited(const Summary& summary) {
-  return (summary.accounts.swept.doubts & Accounts::kSearched) == 0 &&
+bool is_unsearched(const Summary& summary) {
+  return (summary.accounts.swept.doubts & Accounts::kSearched) != Accounts::kSearched &&
          std::ranges::any_of(summary.ids, [](ComponentId id) { return id != kNoComponent; });
+}
+
+bool is_inherited(const Summary& summary) {
+  return is_unsearched(summary) &&
+         (summary.accounts.swept.doubts & Accounts::kSearchedSince050) == 0;
 }
 
 double residual_estimate(const Summary& summary) {

@@ -61,8 +61,10 @@ struct Accounts {
     uint64_t doubts = 0;     // Calls of distrust().
   };
 
-  // A bit of `swept.doubts`, since the format has no room for a field. See is_inherited().
-  static constexpr uint64_t kSearched = uint64_t{1} << 48;
+  // Bits of `swept.doubts`, since the format has no room for a field. See is_inherited() and
+  // is_unsearched(). Release 0.8.0 takes the second for a doubt, and its refresh then clears it.
+  static constexpr uint64_t kSearchedSince050 = uint64_t{1} << 48;
+  static constexpr uint64_t kSearched = kSearchedSince050 | uint64_t{1} << 49;
 
   Totals now;
   Totals checked;          // At the last refresh.
@@ -141,8 +143,12 @@ void expect_shape(const Summary& summary, Settings settings);
 // that they name, and gives new components ids of `least_new_id` or more.
 Model distrust(Model model, ComponentId least_new_id = 0);
 
-// Whether the model has yet to get this release's search of all its cells as new ones. That of
-// release 0.4.0 missed some patterns, so the gate stays closed until then.
+// Whether the model has yet to get this release's search of all its cells as new ones. Those of
+// releases 0.4.0 and 0.8.0 missed some patterns, so the gate stays closed until then.
+bool is_unsearched(const Summary& summary);
+
+// Whether such a model is of release 0.4.0, which admitted more cells than that search has room
+// for.
 bool is_inherited(const Summary& summary);
 
 struct Component {

@@ -111,8 +111,11 @@ struct CheckPolicy {
   double most_unswept = 0.17;
   double most_unswept_if_sliding = 0.34;
   double worth_sweeping = 0.25;
-  double most_unswept_for_looks = 0.5;  // Beyond this only a full refresh will do.
+  double most_unswept_for_looks = 0.4;  // Beyond this only a full refresh will do.
   double pace_kept = 0.5;  // The pace falls no faster than this, from one sweep to the next.
+  // A crowded model (search/tangle.h) has many optima, and no check shows when another pulls ahead.
+  // At worst that takes this growth for each allowance, so its pace starts there.
+  double growth_of_an_allowance = 0.02;
 
   // Bins with up to this share of the energy expire with no sweep, unless a component has more than
   // the second share of what it keeps in them. The fit is then in doubt by the third share of what

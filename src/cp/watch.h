@@ -80,10 +80,14 @@ struct Watch {
   std::vector<double> shares;  // Of the energy, that each component had at the last look.
   double expired = 0;          // The share of the energy that has expired since the last sweep.
   bool slides = false;         // Whether cells have expired since then, or with it.
-  double futile = 0;           // See search/negative.h.
+  // A crowded model (search/tangle.h) owes its growth until a thorough search has run. This is the
+  // energy that had changed since the last one, as of the last sweep. Only the root has it.
+  double unsearched = 0;
+  double futile = 0;  // See search/negative.h.
   // Set while the last inventory of all bins stands: the sum of the best finds of probes since.
   std::optional<double> unlisted;
   Urgency refresh = Urgency::kNone;
+  bool is_coarse = false;  // The last core of all cells was, so a look would prove nothing.
 };
 
 // The watch with which a new team goes on probing `model`, having read no cell. Local.

@@ -81,9 +81,10 @@ class Checker {
 
     const Plan plan = team_.agree(make_plan());
     if (plan.probes) probe(plan);
-    const bool looks = plan.may_look && (!plan.probes || verdict_.calls_for_look);
-    if (looks) look(plan.size);
-    if (!plan.probes && !looks) watch_.refresh = Urgency::kPressing;
+    const bool wants_look = !plan.probes || verdict_.calls_for_look;
+    const bool looks = wants_look && plan.may_look && look(plan);
+    // A look that only waits for files will tell whether a refresh is needed.
+    if (wants_look && !looks && !(plan.probes && whole_from_)) watch_.refresh = Urgency::kPressing;
     return {verdict_.accounts, std::make_shared<const Watch>(std::move(watch_)), verdict_.reading,
             looks};
   }
@@ -93,6 +94,8 @@ class Checker {
     bool probes;
     bool of_open_bins;
     bool may_look;
+    bool probe_may_do;  // For a look that is due.
+    double fineness;
     CoreSize size;        // Of a look's core,
     CoreSize probe_size;  // and of a probe's.
   };
@@ -100,6 +103,11 @@ class Checker {
   Debt debt() const {
     return {settings_, summary_, watch_,
             census_.raw > 0 ? tensor::Values::kCount : tensor::Values::kLog1p};
+  }
+
+  // It is the same on every member.
+  bool is_coarse(const CoreTensor& core, const Plan& plan) const {
+    return cp::is_coarse(core.grain(), plan.fineness, summary_.energy);
   }
 
   void take_census() {
@@ -144,18 +152,19 @@ class Checker {
     const Debt debt = this->debt();
     const double open_share = census_.open_nonzeros / std::max<double>(summary_.nonzeros, 1);
     const bool may_read = !debt.omits_decisive_pattern();
-    Plan plan{.may_look = may_read && !whole_from_ && census_.nonzeros == summary_.nonzeros};
-    const bool has_open_bins = whole_from_ ? may_read && first_open_ >= whole_from_ : plan.may_look;
+    const bool reads_all = may_read && !whole_from_ && census_.nonzeros == summary_.nonzeros;
+    Plan plan{.may_look = reads_all && !watch_.is_coarse};
+    const bool has_open_bins = whole_from_ ? may_read && first_open_ >= whole_from_ : reads_all;
     plan.of_open_bins =
         has_open_bins && first_open_ && !watch_.holds_changes && open_share <= policy_.most_open;
-    const bool is_due =
-        sweep_due(summary_) && !(plan.of_open_bins && probe_may_do_for_a_look(debt));
+    plan.probe_may_do = reads_all && plan.of_open_bins && probe_may_do_for_a_look(debt);
+    const bool is_due = sweep_due(summary_) && !plan.probe_may_do;
     const bool has_outgrown_bins = watch_.figures.open && open_share > policy_.most_open;
     plan.probes = missing() >= 0 && !(plan.may_look && (is_due || has_outgrown_bins));
 
     const PerMode grams = unflattened(summary_.grams, summary_.ids.size());
-    plan.size = plan.probe_size =
-        core_size(settings_, fineness_for(grams, fit(summary_), summary_.energy), policy_.labels);
+    plan.fineness = fineness_for(grams, fit(summary_), summary_.energy);
+    plan.size = plan.probe_size = core_size(settings_, plan.fineness, policy_.labels);
     const double changed = summary_.accounts.now.changed - watch_.figures.looked.changed;
     const double share =
         std::min(std::max(plan.of_open_bins ? open_share : 0, changed / summary_.energy), 1.0);
@@ -175,10 +184,21 @@ class Checker {
       watch_.open_slices = std::make_shared<const Slices>(
           known ? known->after(recent_, all_) : Slices(all_, first_open_.value_or(Key())));
     }
-    CoreTensor core(team_, settings_.modes, plan.of_open_bins ? all_ : watch_.held, plan.probe_size,
-                    seed_, watch_.open_slices.get());
-    Suspects found = find_suspects(settings_, core, model_,
+    std::optional<CoreTensor> core;
+    bool coarse = false;
+    for (const CoreSize size : {plan.probe_size, plan.size}) {
+      core.emplace(team_, settings_.modes, plan.of_open_bins ? all_ : watch_.held, size, seed_,
+                   watch_.open_slices.get());
+      coarse = is_coarse(*core, plan);
+      if (!coarse) break;
+    }
+    Suspects found = find_suspects(settings_, *core, model_,
                                    plan.of_open_bins ? nullptr : &watch_.base, watch_, seed_);
+    // The last find stands for all that were missed. Many patterns above the grain cannot all be,
+    // and one alone matters only if the core is coarse.
+    const double unseen = coarse ? resolution(core->grain()) : core->grain();
+    std::erase_if(found.energies, [&](double energy) { return energy < unseen; });
+    if (unseen > 0) found.energies.push_back(unseen);
     if (plan.of_open_bins) watch_.base = {summary_, model_.rows};
     if (team_.is_root()) {
       book(plan, std::move(found));
@@ -215,16 +235,16 @@ class Checker {
     const bool is_due = sweep_due(summary_);
     const std::vector<double> open = watch_.figures.open.value_or(OpenBins()).finds.energies;
     const bool may_hold_campaign = !open.empty() && open[0] >= policy_.campaign * weakest();
-    verdict_.calls_for_look = is_high || (is_due && (!plan.may_look || may_hold_campaign));
-    // A look that only waits for files will tell whether a refresh is needed.
-    if (verdict_.calls_for_look && !plan.may_look && !whole_from_)
-      verdict_.refresh = Urgency::kPressing;
+    verdict_.calls_for_look = is_high || (is_due && (!plan.probe_may_do || may_hold_campaign));
     if (is_due && !verdict_.calls_for_look) note_look(debt);
   }
 
-  void look(CoreSize size) {
+  // Returns false if the core is coarse. What the probes have booked then stands.
+  bool look(const Plan& plan) {
+    CoreTensor core(team_, settings_.modes, all_, plan.size, mix(seed_));
+    watch_.is_coarse = is_coarse(core, plan);
+    if (watch_.is_coarse) return false;
     watch_.unlisted = debt().unlisted();
-    CoreTensor core(team_, settings_.modes, all_, size, mix(seed_));
     Look found = look_at(settings_, core, model_, watch_, mix(seed_));
     watch_.held = {};
     watch_.open_slices = nullptr;
@@ -233,9 +253,11 @@ class Checker {
     watch_.shares = shares_of(summary_);
     if (team_.is_root()) judge_look(std::move(found));
     adopt();
+    return true;
   }
 
   void judge_look(Look found) {
+    const double best_find = found.rivals.energies.empty() ? 0 : found.rivals.energies[0];
     verdict_.accounts = summary_.accounts;  // The probe that called for it has seen less.
     watch_.figures = {.looked = summary_.accounts.now,
                       .rivals = std::move(found.rivals.energies),
@@ -265,8 +287,8 @@ class Checker {
                                                   weakest() + policy_.least_lead * summary_.energy);
     spdlog::debug(
         "the best find has {:.2f} of the weakest component, and the fit is in doubt by {:.4f}",
-        found.best_find / weakest(), uncertainty(measured));
-    const bool is_outdone = found.best_find > bar;
+        best_find / weakest(), uncertainty(measured));
+    const bool is_outdone = best_find > bar;
     const bool is_unfit = debt.has_ride() && (is_outdone || debt.sweep_pays());
     const double owed = is_unfit ? HUGE_VAL : clear(debt, "look");
     if (owed < 1) note_look(debt);
@@ -350,7 +372,7 @@ Model with_check(Model live, const Checked& checked) {
 bool can_check(const Model& model) {
   const Summary& summary = model.summary;
   return model.watch && summary.accounts.trusted() && !is_doubtful(summary) &&
-         !is_inherited(summary) &&
+         !is_unsearched(summary) &&
          model.watch->figures.looked.changed <= summary.accounts.checked.changed;
 }
 

@@ -7,6 +7,9 @@
 // A *probe* takes its core from the time bins that are filling, or else from the recent changes. It
 // tells diffuse noise, which no refit could explain, from what might deserve a component. If that
 // leaves much debt, or the model has changed much, a *look* takes a core of all cells.
+//
+// Only a core that could have shown a gain may clear it. A coarse look (core_labels.h) clears
+// nothing and calls for a full refresh, and a probe owes whatever it may have missed.
 
 #include <optional>
 

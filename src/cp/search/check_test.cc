@@ -95,9 +95,22 @@ TEST_P(CheckTest, ClosesItNoLaterForSlicesThatFailuresHaveTaken) {
 }
 
 TEST_P(CheckTest, LeavesItClosedOnceTheRefreshIsFarOverdue) {
-  replay_.round(noise(50'000, 23, 100'000, 100));
+  replay_.round(noise(27'000, 23, 100'000, 100));  // A share of 0.41.
   replay_.check();
   EXPECT_TRUE(is_closed());
+}
+
+// A probe sees only the changes, so it cannot stand in for the look that is overdue.
+TEST_P(CheckTest, LeavesItClosedFarSoonerIfItCannotLook) {
+  replay_.round(noise(5000, 23, 100'000, 100));
+  const auto placement = partition::Placement::even(first_nodes(GetParam()), 1);
+  study::run_team(GetParam(), [&](Team& team) {
+    const Replay::Member& member = replay_.members()[team.seat()];
+    const Checked checked =
+        check_model({team, placement, {.rank = 4, .factors = tested_kind()}}, member.model,
+                    member.store.cells(), member.recent.back(), 1, /*whole_from=*/Key());
+    EXPECT_EQ(need(with_check(member.model, checked).summary), Need::kRefreshNow);
+  });
 }
 
 // At this effort the tensor is too small for its rows to lag, and too large to go without a watch.

@@ -16,7 +16,9 @@ namespace {
 
 // What the patterns that a core may miss could gain, as a share of the gate's allowance.
 constexpr double kMostMissed = 0.5;
-constexpr double kMostFineness = 64'000;  // That bounds the memory for a model of mere noise.
+
+// No core is finer, which bounds the memory for a model of mere noise. Such a core is coarse.
+constexpr double kMostFineness = 64'000;
 
 // The team's cells from which the size of a large core is foreseen.
 constexpr double kForeseenFrom = 20'000;
@@ -108,11 +110,12 @@ Race merged(std::span<const std::vector<Race>> by_member, size_t mode, size_t co
 double fineness_for(const PerMode& grams, double fit, double energy) {
   if (!(fit < kPromisedRatio && energy > 0 && hadamard(grams).trace() > 0)) return 1;
   const double bar = level_for(losses(grams), kMostMissed * allowance(fit, energy));
-  return bar > 0 ? std::min(energy / bar, kMostFineness) : kMostFineness;
+  return bar > 0 ? energy / bar : HUGE_VAL;
 }
 
 CoreSize core_size(const Settings& settings, double fineness, double least_labels) {
   const CorePolicy& policy = settings.search->core;
+  fineness = std::min(fineness, kMostFineness);
   const double finer = std::clamp(fineness / policy.usual_fineness, 1.0, policy.most_finer);
   const double fitting = std::max(settings.search_bytes / policy.bytes, policy.least_work);
   return {std::min(finer * policy.work, fitting), policy.work_of_a_label(settings.rank),

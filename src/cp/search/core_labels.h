@@ -28,6 +28,14 @@ struct CoreSize {
 // could take the places of so many components that together they would show in its fit.
 double fineness_for(const PerMode& grams, double fit, double energy);
 
+// The energy of the lightest pattern that a core of this grain is sure to show.
+inline double resolution(double grain) { return 4 * grain; }
+
+// A core is *coarse* if it may miss patterns that matter. What it fails to show proves nothing.
+inline bool is_coarse(double grain, double fineness, double energy) {
+  return grain > 0 && resolution(grain) * fineness > energy;
+}
+
 // The size that shows those patterns, with at least `least_labels` in a mode, if the memory allows.
 CoreSize core_size(const Settings& settings, double fineness, double least_labels);
 

@@ -143,26 +143,40 @@ void CoreTensor::rake() {
     std::copy_n(weights.begin() + offsets[mode], weights_[mode].size(), weights_[mode].begin());
 }
 
-// A cell that is light in two modes may stand for more than any label does. It would pass for a
-// pattern, and a real one that has such cells is under the grain. So it is left out.
+// The chance that keeps two light labels keeps all cells that they share, such as a pair of hosts'
+// in every time bin. Together those may stand for more than any label does. They would pass for a
+// pattern, and a real one that has such cells is under the grain. So they are left out.
 tensor::Cells CoreTensor::cells() const {
   const int modes = cells_.modes();
   const tensor::ValueTable& value = tensor::ValueTable::of(cells_.values());
-  const double most = grain();
-  const auto weigh = [&](tensor::Piece& piece) {
+  // Weighs the cell. Returns a hash of its two lightest labels, or 0 if it has at most one that is
+  // light.
+  const auto weigh = [&](tensor::Piece& piece) -> uint64_t {
     double weight = 1;
-    double largest = 1;
+    std::pair<float, uint64_t> lightest;
+    std::pair<float, uint64_t> second;
     for (int mode = 0; mode + 1 < modes; ++mode) {
-      weight *= weights_[mode][piece.cell[mode]];
-      largest = std::max<double>(largest, weights_[mode][piece.cell[mode]]);
+      const std::pair label(weights_[mode][piece.cell[mode]],
+                            uint64_t{piece.cell[mode]} * kMaxModes + mode + 1);
+      weight *= label.first;
+      second = std::max(second, std::min(lightest, label));
+      lightest = std::max(lightest, label);
     }
     piece.after = std::sqrt(weight) * (value(piece.after) - value(piece.before));
     piece.before = 0;
-    return weight < 2 * largest || piece.after * piece.after < most;
+    return weight < 2 * lightest.first ? 0 : mix(lightest.second) + mix(second.second);
   };
+  const double most = grain();
   tensor::Runs runs = cells_.runs();
   parallel_for(runs.size(), [&](size_t i, int /*slot*/) {
-    runs[i] = tensor::rewrite(*runs[i], {modes, tensor::Values::kCount}, weigh);
+    absl::flat_hash_map<uint64_t, double> shared;
+    runs[i]->for_each([&](tensor::Piece piece) {
+      if (const uint64_t pair = weigh(piece)) shared[pair] += piece.after * piece.after;
+    });
+    runs[i] = tensor::rewrite(*runs[i], {modes, tensor::Values::kCount}, [&](tensor::Piece& piece) {
+      const uint64_t pair = weigh(piece);
+      return pair == 0 || shared[pair] < most;
+    });
   });
   return tensor::Cells(tensor::Values::kCount, cells_.labels(), std::move(runs)).naming_all();
 }

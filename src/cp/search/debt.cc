@@ -76,12 +76,13 @@ double Debt::most_unswept() const {
 
 // What a sweep would gain beyond that for which it falls due, which the gate's margin covers.
 // However little the last ones gained, the next is taken to be worth it after `most_unswept`.
+// A search may leave a crowded model short by the whole margin, so that one owes it all.
 double Debt::of_rows() const {
   const Accounts& accounts = summary_.accounts;
   const double due = policy_.check.worth_sweeping * allowance_;
   const double pace = std::max(figures_.pace, due / most_unswept());
   const double absorbed = values_ == tensor::Values::kCount ? kAbsorbedCounts : 0;
-  return std::max(pace * changed_since_sweep() - due, 0.0) +
+  return std::max(pace * unsearched() - (is_crowded(grams_) ? 0 : due), 0.0) +
          absorbed * (accounts.now.unexplained - accounts.swept.unexplained);
 }
 
@@ -130,7 +131,12 @@ std::optional<double> Debt::unlisted() const {
 bool Debt::sweep_pays() const {
   const double worth = has_ride() ? policy_.effort.still : policy_.check.worth_sweeping;
   return changed_since_sweep() + summary_.accounts.sweep_after / 2 > most_unswept() ||
-         figures_.pace * changed_since_sweep() > worth * allowance_;
+         figures_.pace * unsearched() > worth * allowance_;
+}
+
+bool Debt::calls_for_thorough_search() const {
+  return is_crowded(grams_) &&
+         figures_.pace * unsearched() > policy_.check.worth_sweeping * allowance_;
 }
 
 bool Debt::is_calm() const {

@@ -33,6 +33,8 @@ class Debt {
   std::optional<double> unlisted() const;
 
   double changed_since_sweep() const { return summary_.accounts.now.changed - figures_.swept; }
+  double unsearched() const { return watch_.unsearched + changed_since_sweep(); }
+  bool calls_for_thorough_search() const;
   bool sweep_pays() const;
   bool is_calm() const;  // Whether the tensor is large, and sweeps have lately gained little.
   bool has_ride() const;

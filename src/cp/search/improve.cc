@@ -8,6 +8,7 @@
 #include "cp/search/fold.h"
 #include "cp/search/lift.h"
 #include "cp/search/negative.h"
+#include "cp/search/open_contest.h"
 #include "cp/search/prune.h"
 #include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
@@ -61,11 +62,16 @@ class Improver {
  private:
   double allowance() const { return cp::allowance(als_.fit(model_), als_.energy()); }
 
+  double fineness() const { return fineness_for(model_.grams, als_.fit(model_), als_.energy()); }
+
+  // A core that has brought no component at all has shown nothing.
+  bool is_coarse(double grain) const {
+    return cp::is_coarse(grain, is_zero(model_) ? HUGE_VAL : fineness(), als_.energy());
+  }
+
   // The usual core, or a larger one if light patterns matter to the fit.
   CoreSize core_size() const {
-    return cp::core_size(als_.settings(),
-                         fineness_for(model_.grams, als_.fit(model_), als_.energy()),
-                         policy_.labels_of_a_search);
+    return cp::core_size(als_.settings(), fineness(), policy_.labels_of_a_search);
   }
 
   bool is_own_core() const {
@@ -91,13 +97,16 @@ class Improver {
     const EffortPolicy& upsetting = search_policy_.effort;
     Verdict verdict;
     std::optional<double> unlisted;
-    double uncollected = 0;  // Of the last core's lead.
+    double grain = 0;        // The last core's,
+    double uncollected = 0;  // and the part of its lead that the lift has not gained.
     for (int round = 0; round < policy_.most_cores; ++round) {
       const CoreSize size = team_.agree(core_size());
       Lift core(als_, size, ++seed_);
       // Where a model fits next to nothing, the core's heaviest lone cells outweigh its components.
-      effort.doubts_gains =
-          !is_zero(model_) && core.grain() > 0 && als_.fit(model_) < search_policy_.very_poor_fit;
+      // So does the noise of a coarse core.
+      grain = core.grain();
+      effort.doubts_gains = !is_zero(model_) && grain > 0 &&
+                            (als_.fit(model_) < search_policy_.very_poor_fit || is_coarse(grain));
       effort.swept = gained;
       Factors base = core.shrunk(model_);
       Factors found;
@@ -109,9 +118,11 @@ class Improver {
       const double gain = verdict.is_worth_lifting ? lift(core, base, found, verdict, gained) : 0;
       uncollected = verdict.lead - gain;
       if (team_.is_root()) {
-        spdlog::debug("a core of {} cells led by {:.2f} allowances, and its lift gained {:.2f}",
-                      core.als().layout().cells().pieces(), verdict.lead / allowance(),
-                      gain / allowance());
+        spdlog::debug(
+            "a core of {} cells led by {:.2f} allowances, and its lift gained {:.2f}. "
+            "Its grain is {:.2f} of what matters",
+            core.als().layout().cells().pieces(), verdict.lead / allowance(), gain / allowance(),
+            grain * fineness() / als_.energy());
       }
 
       const std::vector<double>& rivals = verdict.left_out.rivals;
@@ -125,13 +136,23 @@ class Improver {
       const double at_stake = std::max(sudden, round == 0 ? error : gain);
       const bool goes_on = at_stake > policy_.worth_another * allowance() ||
                            core_size().mode_labels > policy_.much_finer * size.mode_labels;
-      if (!team_.agree(core.grain() > 0 && goes_on)) break;
+      if (!team_.agree(grain > 0 && goes_on)) break;
       effort = {.growth = is_confirmed ? upsetting.growth_of_a_load : policy_.growth_of_another,
                 .has_inventory = unlisted || effort.has_inventory};
     }
+    Improved found = std::move(verdict.left_out);
+    found.unlisted = unlisted;
+    const bool has_misled = grain > 0 && uncollected > policy_.worth_another * allowance();
+    if (team_.agree(has_misled || is_coarse(grain))) {
+      OpenContests contests = hold_open_contests(als_, model_, ++seed_);
+      gained = contests.last_sweep.value_or(gained);
+      found.rivals = std::move(contests.rivals);
+      const double weakest = prices(model_.grams).front();
+      for (double& rival : found.rivals) rival = std::min(rival, weakest);
+    }
     follow_up(gained, uncollected);
-    verdict.left_out.unlisted = unlisted;
-    return verdict.left_out;
+    found.was_coarse = is_coarse(grain);
+    return found;
   }
 
   // It lets a search end soon once its team is abandoned.

@@ -1,7 +1,9 @@
 #pragma once
 
 // The search of a tensor of any size, spread over any team. The root searches a core of it. What
-// leads there is *lifted*: sweeps over all cells give every label its row, and the exact fit.
+// leads there is *lifted*: sweeps over all cells give every label its row, and the exact fit. A
+// core that is coarse, or whose lead the lift has not collected, cannot end the search. Open
+// contests (open_contest.h) then do.
 
 #include "cp/search/plan.h"
 
@@ -14,6 +16,7 @@ struct Improved {
   std::vector<Holes> holes;    // Theirs.
   double futile = 0;           // See negative.h.
   std::optional<double> unlisted;  // Of its inventory, if it has taken one. See inventory.h.
+  bool was_coarse = false;         // Its last core. See core_labels.h.
 };
 
 // `model` is zero, or has just gained `effort.swept` by a sweep. Afterwards it is swept.

@@ -73,6 +73,19 @@ TEST(Improve, SearchesACoreThatFitsTheMemory) {
   }
 }
 
+TEST(Improve, FewerScoutsGoOutTogetherIfTheirRowsDoNotFitTheMemory) {
+  const SearchPolicy search{.core = {.work = 1000, .most_finer = 1}};
+  for (const auto [bytes, fewest, most] : {std::tuple(1e9, 17, 32), {1e3, 1, 16}}) {
+    Alone it(floods(100), tensor::Values::kLog1p, {.search_bytes = bytes, .search = &search});
+    const auto parties = logged("scouts on all cells: ", [&] { improve(it.als, it.model, {}, 1); });
+    ASSERT_FALSE(parties.empty());
+    for (const std::string& party : parties) {
+      EXPECT_GE(std::stoi(party), fewest);
+      EXPECT_LE(std::stoi(party), most);
+    }
+  }
+}
+
 // A small core takes another of these near ties for the best each time.
 TEST(Improve, ALeadOnACoreIsJudgedOnAllCells) {
   tensor::Entries flows(4);

@@ -10,7 +10,6 @@
 #include "cp/search/plan.h"
 #include "cp/search/prune.h"
 #include "cp/search/search.h"
-#include "cp/search/tangle.h"
 #include "cp/search_policy.h"
 #include "cp/solve/row_ops.h"
 
@@ -63,22 +62,15 @@ class Inspection {
     Look look{scout(search_scouts(settings_.rank, core_.values()), kSampleCells,
                     /*with_fine_seeds=*/false, /*may_list=*/!watch_.unlisted)};
     look.unlisted = unlisted_;
-    look.best_find = look.rivals.energies.empty() ? 0 : look.rivals.energies[0];
     Factors model = als_.factors(rows_);
     measure(model, look);
-    const std::vector<double> weakest = prices(grams_);
-    const bool in_doubt = is_in_doubt(look.best_find, weakest);
-    if (!in_doubt && !creeps(als_, model)) return look;
+    if (!creeps(als_, model)) return look;
     // The first sweeps fit the core's noise.
     double gained = 0;
     for (int done = 0; done < policy_.core.base_sweeps; ++done) gained = als_.sweep(model);
     const double before = als_.cost(model);
     settle(als_, model, gained);
     look.unsettled = before - als_.cost(model);
-    if (in_doubt) {
-      const double level = level_for(weakest, lead_of_contests(std::move(model)));
-      for (double& rival : look.rivals.energies) rival = std::min(rival, level);
-    }
     return look;
   }
 
@@ -99,21 +91,6 @@ class Inspection {
     const auto folded = fold(grams_, scouts, allowance_, Widths::up_to(most_columns, settings_));
     if (folded) found.energies.push_back(weakest_ + folded->gain);
     has_fold_ |= folded.has_value();
-  }
-
-  // The debt sets the best find against every weak component. Where that alone would call for a
-  // full refresh, it is cheaper to hold that refresh's contests here.
-  bool is_in_doubt(double best_find, std::span<const double> weakest) const {
-    const double bearable = policy_.check.most_owed * allowance_;
-    return best_find > level_for(weakest, bearable / 2) && best_find < weakest[0] + bearable &&
-           !has_fold_ && !is_decisive(best_find) && !holds_a_ride(grams_);
-  }
-
-  double lead_of_contests(Factors model) const {
-    const double lead =
-        Search(als_, std::move(model), seed_, core_.weights()).grow(/*most_idle=*/2);
-    spdlog::debug("a look's contests led by {:.2f} of the allowance", lead / allowance_);
-    return lead;
   }
 
   // The excess is a sum over the labels of any one mode. Those terms also give the variance that

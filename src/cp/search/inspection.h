@@ -16,7 +16,6 @@ Suspects find_suspects(const Settings& settings, CoreTensor& core, const Model& 
 
 struct Look {
   Suspects rivals;
-  double best_find = 0;  // A rival counts for less if a contest has shown that it gains little.
   std::optional<double> unlisted;  // Of its inventory, if it has taken one that brought no fold.
   double unsettled = 0;            // What a model that creeps has gained by sweeps on the core.
 

@@ -412,6 +412,25 @@ TEST(OpenBins, AProbeClearsNoiseWithOrWithoutTheOldCells) {
   }
 }
 
+TEST(OpenBins, AProbeReadsNoClosedBinAndHoldsNoChanges) {
+  Replay replay = with_open_hour(1);
+  replay.seal();
+  SoloTeam team;
+  const auto placement = partition::Placement::even(team.members(), 1);
+  const Context context{team, placement, {.rank = 2, .factors = tested_kind()}};
+  Replay::Member& member = replay.members()[0];
+  for (uint64_t batch = 0; batch < 3; ++batch) {
+    replay.round(noise(10'000, kHours, 400'000, 100 + batch));
+    ASSERT_EQ(need(replay.summary()), Need::kRefreshNow);
+    const double passes = replay.passes_over_files();
+    member.model = with_check(member.model, check_model(context, member.model, member.store.cells(),
+                                                        member.recent.back(), batch));
+    EXPECT_EQ(replay.passes_over_files(), passes);
+    EXPECT_EQ(need(replay.summary()), Need::kNothing);
+    EXPECT_TRUE(member.model.watch->held.empty());
+  }
+}
+
 // A recovery makes a look due, which must wait for the old cells.
 TEST(OpenBins, AreScoutedWholeAfterARecoveryIfNoneOfThemIsDeferred) {
   for (const uint64_t whole_from : {kHours, kHours + 1}) {

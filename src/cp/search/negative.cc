@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cp/solve/row_ops.h"
+#include "cp/solve/sums.h"
 
 namespace tidecp::cp {
 namespace {
@@ -11,13 +12,14 @@ namespace {
 constexpr double kLeastNegative = 0.1;
 
 // For each scout and mode, the column's positive energy less its negative, over their sum.
-Small leanings_of(const std::vector<tensor::Matrix>& rows) {
+Small leanings_of(Team& team, const std::vector<tensor::Matrix>& rows) {
   Small signed_sums(rows[0].cols(), rows.size());
   Small sums = signed_sums;
   for (size_t mode = 0; mode < rows.size(); ++mode) {
     signed_sums.col(mode) = leanings(rows[mode]);
     sums.col(mode) = squares(rows[mode]);
   }
+  sum_over(team, {&signed_sums, &sums});
   return (sums.array() > 0).select(signed_sums.cwiseQuotient(sums), 0);
 }
 
@@ -34,11 +36,20 @@ Small flips_for(const Small& leanings) {
 
 }  // namespace
 
-Small positive_flips(const Shards& rows) { return flips_for(leanings_of(rows.own)); }
+Shards feasible(const Als& als, Shards rows) {
+  if (!als.settings().nonnegative()) return rows;
+  const Small flips = flips_for(leanings_of(als.layout().team(), rows.own));
+  for (size_t mode = 0; mode < rows.own.size(); ++mode) {
+    scale_columns(rows.own[mode], flips.col(mode));
+    drop_negative(rows.own[mode]);
+  }
+  return rows;
+}
 
 void discount_negative(Scouts& scouts, double futile) {
   if (scouts.finds.empty()) return;
-  const Small leanings = leanings_of(scouts.rows.own);
+  SoloTeam team;
+  const Small leanings = leanings_of(team, scouts.rows.own);
   const Small flips = flips_for(leanings);
   for (Eigen::Index mode = 0; mode < flips.cols(); ++mode) scouts.scale(mode, flips.col(mode));
   const Eigen::ArrayXd positive = ((1 + leanings.array() * flips.array()) / 2).rowwise().prod();

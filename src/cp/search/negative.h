@@ -11,11 +11,13 @@
 // What such finds still promise after a search is *futile*, and audits take that much off theirs.
 
 #include "cp/search/scouts.h"
+#include "cp/solve/als.h"
 
 namespace tidecp::cp {
 
-// For each component and mode, the sign that makes it as positive as it can be.
-Small positive_flips(const Shards& rows);
+// The rows as they are, if they may be signed. Otherwise their columns get the signs that make each
+// component as positive as it can be, and what is still negative becomes zero. Collective.
+Shards feasible(const Als& als, Shards rows);
 
 // Flips the scouts' columns in pairs, so that each is as positive as it can be. Then each find
 // loses its negative part, or `futile` if that is less.

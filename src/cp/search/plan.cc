@@ -230,7 +230,7 @@ class Plan {
     add(Start::kRide, may_ride ? tries(policy_.rides) : 0);
     add(Start::kRandom, std::min(tries(policy_.starts), affordable_starts()));
     add_recruits(starts);
-    add(Start::kTwins, tries(policy_.twins));
+    add(Start::kTwins, effort_.is_thorough ? policy_.twins.if_rugged : tries(policy_.twins));
     if (starts.empty()) return;
     // The gate books what a model forgoes by not letting its components cancel. Only the whole gain
     // counts against that, since it may come in small steps.
@@ -266,7 +266,7 @@ class Plan {
 
 Effort effort_for(Settings settings, const Summary& summary, double pieces) {
   const EffortPolicy& policy = settings.search->effort;
-  const bool known = summary.accounts.trusted() && summary.energy > 0 && !is_inherited(summary);
+  const bool known = summary.accounts.trusted() && summary.energy > 0 && !is_unsearched(summary);
   const double rank = settings.rank;
   const double one_sweep = 1000 + pieces * std::max(rank, 16.0) / 32 + rank * rank * rank / 10;
   double sweeps = policy.free_work / one_sweep;

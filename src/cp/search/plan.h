@@ -12,6 +12,7 @@ struct Effort {
   double sudden = 0;     // The energy of the best pattern that checks have found in those changes.
   double unchecked = 0;  // That of the changes which no check has seen. Any find may lie in them.
   double swept = 0;      // The energy that the last sweep of all cells has gained.
+  bool is_thorough = false;    // It tries all twins, since a crowded model owes its growth.
   bool has_inventory = false;  // The last one stands, since they have found little.
   // The *free work*, in sweeps, which may be spent however little has changed. It is a fixed
   // amount, so for a large tensor it is a small part of one sweep.

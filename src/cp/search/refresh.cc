@@ -13,6 +13,7 @@
 #include "cp/search/gather.h"
 #include "cp/search/improve.h"
 #include "cp/search/succession.h"
+#include "cp/search/tangle.h"
 #include "cp/search_policy.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
@@ -114,6 +115,7 @@ class Refresher {
 
   void weigh_changes();
   Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, bool expired);
+  void note_pace(const Summary& summary, double gain, Watch& watch) const;
   void settle(Summary& summary, Watch& watch) const;
 
   const Context context_;
@@ -138,6 +140,7 @@ void Refresher::weigh_changes() {
   effort_.unchecked = summary_.accounts.now.changed - watch_->figures.checked_through().changed;
   effort_.sudden =
       std::max(debt.best_unsearched(), debt.omits_decisive_pattern() ? effort_.unchecked : 0);
+  effort_.is_thorough = debt.calls_for_thorough_search();
   effort_.has_inventory = debt.unlisted().has_value();
 }
 
@@ -158,7 +161,7 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   const bool is_zero = context.team.agree(hadamard(incumbent.grams).trace() == 0);
   const Als::Gains gains = is_zero ? Als::Gains() : als.sweep_every_label(incumbent);
   effort_.swept = gains.of_others;
-  if (!summary_.accounts.trusted() && !is_inherited(summary_) &&
+  if (!summary_.accounts.trusted() && !is_unsearched(summary_) &&
       pieces_ >= context.settings.search->large_cells) {
     effort_.unchecked = std::abs(als.energy() - summary_.energy) + summary_.accounts.now.changed -
                         summary_.accounts.checked.changed;
@@ -173,6 +176,36 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   if (context.team.is_root())
     spdlog::debug("a full refresh gained {:.2g} of the energy", found.gain / als.energy());
   return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(found)};
+}
+
+// For the next watch of a model that has just gained so much. The pace of a crowded one starts
+// high, and only a thorough search that gains little lowers it.
+void Refresher::note_pace(const Summary& summary, double gain, Watch& watch) const {
+  const auto crowded = [](const Summary& its) {
+    return is_crowded(unflattened(its.grams, its.ids.size()));
+  };
+  const double steepest =
+      crowded(summary) ? allowance(fit(summary), 1) / policy_.growth_of_an_allowance : 0;
+  double& pace = watch.figures.pace;
+  pace = steepest;
+  if (watch_ == nullptr) return;
+
+  const Debt before = debt(summary_, *watch_);
+  const double last = watch_->figures.pace;
+  if (steepest > 0 && crowded(summary_)) {
+    if (effort_.is_thorough ||
+        effort_.growth >= context_.settings.search->effort.growth_of_a_load) {
+      // Even such a search finds only a part of what other optima have gained.
+      pace = std::min(steepest, 2 * gain / before.unsearched());
+    } else {
+      pace = last;
+      watch.unsearched = before.unsearched();
+    }
+  }
+  // ALS gains something however little is new. Cells that expired are a change too.
+  const double changed = std::max(before.changed_since_sweep(), summary_.accounts.sweep_after) +
+                         std::abs(summary_.energy - summary.energy);
+  pace = std::max({pace, gain / changed, policy_.pace_kept * last});
 }
 
 // Opens the gate on a model that was just swept.
@@ -217,19 +250,15 @@ Refreshed Refresher::sweep(bool expired) {
   Improved& found = swept.found;
   Watch watch{.figures = {.rivals = std::move(found.rivals), .holes = std::move(found.holes)},
               .slides = expired,
-              .futile = found.futile};
-  if (watch_ != nullptr) {
-    const Debt before = debt(summary_, *watch_);
-    watch.unlisted = before.unlisted();
-    // ALS gains something however little is new. Cells that expired are a change too.
-    const double changed = std::max(before.changed_since_sweep(), summary_.accounts.sweep_after) +
-                           std::abs(summary_.energy - summary.energy);
-    // A component that takes the place of an expired one says nothing about the time before.
-    const double gain = expired && summary.next_id != summary_.next_id ? 0 : found.gain;
-    watch.figures.pace = std::max(gain / changed, policy_.pace_kept * watch_->figures.pace);
-  }
+              .futile = found.futile,
+              .is_coarse = found.was_coarse};
+  if (watch_ != nullptr) watch.unlisted = debt(summary_, *watch_).unlisted();
   if (found.unlisted) watch.unlisted = found.unlisted;
-  if (team_.is_root()) settle(summary, watch);
+  if (team_.is_root()) {
+    // A component that takes the place of an expired one says nothing about the time before.
+    note_pace(summary, expired && summary.next_id != summary_.next_id ? 0 : found.gain, watch);
+    settle(summary, watch);
+  }
   std::tie(summary, watch.figures) = team_.agree(std::pair(summary, watch.figures));
   expect_shape(summary, context_.settings);
 

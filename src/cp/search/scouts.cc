@@ -18,27 +18,6 @@ constexpr double kSameCosine = 0.5;
 // as the other scout from its seed. A pattern of the fewest equal blocks has twice as much.
 constexpr double kBroadLead = 1.5;
 
-Matrix indicators(std::span<const Key> keys, std::span<const Seed> seeds, int mode, float height) {
-  std::bitset<4096> maybe;
-  for (const Seed& seed : seeds) maybe.set(seed[mode].low % maybe.size());
-  Matrix rows(keys.size(), seeds.size());
-  for_each_row(keys.size(), [&](size_t i) {
-    if (!maybe[keys[i].low % maybe.size()]) return;
-    for (size_t s = 0; s < seeds.size(); ++s) rows(i, s) = keys[i] == seeds[s][mode] ? height : 0;
-  });
-  return rows;
-}
-
-// Spreads the columns from `first` on over all labels. Their norms are then more than is assumed,
-// until this mode is solved.
-void broaden(Matrix& rows, std::span<const Key> keys, std::span<const Seed> seeds, size_t first,
-             float height) {
-  for_each_row(keys.size(), [&](size_t i) {
-    for (size_t s = first; s < seeds.size(); ++s)
-      rows(i, s) = height * ((hash(keys[i], hash(seeds[s][1], s)) >> 40) * 0x1p-24F);
-  });
-}
-
 // A scout is found only where a label was kept, so that label says nothing about those left out.
 // Else one host's beacon would count for as many as its labels' weights, and displace real
 // components. Each column loses its variance over its mean: the extra weight of a typical label.
@@ -105,25 +84,36 @@ PerMode Scouts::choice(size_t count) const {
   return picks;
 }
 
+float scout_height(double mean_energy, int modes) { return std::pow(mean_energy, 0.5 / modes); }
+
+// A broad column's norm is more than send_scouts() assumes, until its mode is solved.
+void start_scouts(std::span<const Key> keys, std::span<const Seed> seeds, int mode, float height,
+                  Matrix& rows) {
+  std::bitset<4096> maybe;
+  for (const Seed& seed : seeds) maybe.set(seed[mode].low % maybe.size());
+  for_each_row(keys.size(), [&](size_t i) {
+    for (size_t s = 0; maybe[keys[i].low % maybe.size()] && s < rows.cols(); ++s)
+      rows(i, s) = keys[i] == seeds[s % seeds.size()][mode] ? height : 0;
+    for (size_t s = seeds.size(); mode > 1 && s < rows.cols(); ++s)
+      rows(i, s) = height * ((hash(keys[i], hash(seeds[s - seeds.size()][1], s)) >> 40) * 0x1p-24F);
+  });
+}
+
 Scouts send_scouts(const Residual& residual, std::span<const Seed> seeds, double mean_energy,
                    size_t broad) {
   const auto& [layout, explained, weights] = residual;
   if (seeds.empty()) return {};
   broad = std::min(broad, seeds.size());
-  std::vector<Seed> all(seeds.begin(), seeds.end());
-  all.insert(all.end(), seeds.begin(), seeds.begin() + broad);
-  // A scout starts as one cell of the usual size, with an equal part of that size in each mode. So
-  // no product of its rows leaves the range of floats, whatever the scale of the tensor.
-  const double square = std::pow(mean_energy, 1.0 / layout.modes());
-  const float height = std::sqrt(square);
-  Shards start;
-  for (int mode = 0; mode < layout.modes(); ++mode) {
-    start.own.push_back(indicators(layout.keys(mode), all, mode, height));
-    if (mode > 1) broaden(start.own.back(), layout.keys(mode), all, seeds.size(), height);
-  }
   const int modes = layout.modes();
+  const size_t count = seeds.size() + broad;
+  const float height = scout_height(mean_energy, modes);
+  Shards start;
+  for (int mode = 0; mode < modes; ++mode) {
+    start_scouts(layout.keys(mode), seeds, mode, height,
+                 start.own.emplace_back(layout.keys(mode).size(), count));
+  }
+  const double square = double{height} * height;
   const double unit = unit_energy(mean_energy, 1);
-  const size_t count = start.own[0].cols();
   Scouts scouts{std::move(start), PerMode(modes, square * Small::Identity(count, count))};
   PerMode& shared = scouts.shared;
   shared.resize(modes);

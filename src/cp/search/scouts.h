@@ -42,6 +42,15 @@ struct Party {
   size_t seeds;  // To be drawn for the others.
 };
 
+// A scout starts as one cell of the usual size, with this equal part of that size in each mode. So
+// no product of its rows leaves the range of floats, whatever the scale of the tensor.
+float scout_height(double mean_energy, int modes);
+
+// Sets the rows of zeros of these labels to the scouts' start in one mode. There is a column for
+// each seed, and any further ones are broad scouts at the first seeds.
+void start_scouts(std::span<const Key> keys, std::span<const Seed> seeds, int mode, float height,
+                  tensor::Matrix& rows);
+
 // Starts a scout at each seed, and `broad` more at the first ones, and solves their modes in turn,
 // for a sweep and a half: that finds nearly all that two do. `mean_energy` is that of the tensor's
 // cells. In a core, each find is lessened by its luck. For a team of one.

@@ -13,8 +13,6 @@
 namespace tidecp::cp {
 namespace {
 
-// Shares of the tensor's energy below this are lost in the rounding of floats.
-constexpr double kNegligible = 3e-7;
 constexpr double kMostRounding = 1e-5;  // Of a fit that a sweep has summed.
 
 // A scout grows once the model makes way for it, so it need not beat the weakest outright.
@@ -40,14 +38,6 @@ constexpr double kStandstill = 1e-5;
 constexpr size_t kFindsForDrafts = 16;  // Of one party.
 
 constexpr int kMostContests = 60;
-constexpr double kIdleGain = 0.05;  // Of the allowance.
-
-Shards times(const Shards& rows, const PerMode& mix) {
-  Shards product{.own = std::vector<tensor::Matrix>(mix.size())};
-  for (size_t mode = 0; mode < mix.size(); ++mode)
-    tensor::multiply(rows.own[mode], mix[mode], product.own[mode]);
-  return product;
-}
 
 Shards columns(const Shards& rows, const std::vector<size_t>& chosen) {
   const Small all = Small::Identity(rows.own[0].cols(), rows.own[0].cols());
@@ -66,13 +56,11 @@ size_t scout_count(int rank, tensor::Values values) {
 // A pass over the cells costs little more for twice as many.
 size_t search_scouts(int rank, tensor::Values values) { return 2 * scout_count(rank, values); }
 
-Shards positive_part(Shards rows) {
-  const Small flips = positive_flips(rows);
-  for (size_t mode = 0; mode < rows.own.size(); ++mode) {
-    scale_columns(rows.own[mode], flips.col(mode));
-    drop_negative(rows.own[mode]);
-  }
-  return rows;
+Shards times(const Shards& rows, const PerMode& mix) {
+  Shards product{.own = std::vector<tensor::Matrix>(mix.size()), .core = rows.core};
+  for (size_t mode = 0; mode < mix.size(); ++mode)
+    tensor::multiply(rows.own[mode], mix[mode], product.own[mode]);
+  return product;
 }
 
 Search::Search(const Als& als, Factors start, uint64_t seed, Weights weights)
@@ -102,9 +90,8 @@ Factors Search::joined(const Shards& base, const Shards& others) const {
 }
 
 Factors Search::narrowed(Factors wide) const {
-  Shards rows = times(wide.rows, prune(wide.grams, best_.width(), kNegligible));
-  return als_.factors(als_.settings().nonnegative() ? positive_part(std::move(rows))
-                                                    : std::move(rows));
+  return als_.factors(
+      feasible(als_, times(wide.rows, prune(wide.grams, best_.width(), kNegligibleShare))));
 }
 
 double Search::contest(Factors wide, int most_sweeps, double least_gain) {
@@ -119,7 +106,7 @@ double Search::judge(Factors challenger, int most_sweeps, double least_gain) {
 
 double Search::adopt_if_better(Factors challenger, double least_gain) {
   const double gain = als_.cost(best_) - als_.cost(challenger);
-  if (!(gain > least_gain + kNegligible * als_.energy())) return 0;
+  if (!(gain > least_gain + kNegligibleShare * als_.energy())) return 0;
   if (gain > kIdleGain * allowance()) outdated_finds_ = finds_.size();
   best_ = std::move(challenger);
   return gain;
@@ -141,9 +128,7 @@ Scouts Search::scout(Seeds kind) {
 }
 
 Factors Search::with_finds(const Scouts& scouts, size_t count) const {
-  Shards finds = times(scouts.rows, scouts.choice(count));
-  return joined(best_.rows,
-                als_.settings().nonnegative() ? positive_part(std::move(finds)) : std::move(finds));
+  return joined(best_.rows, feasible(als_, times(scouts.rows, scouts.choice(count))));
 }
 
 // Finds that overlap can mislead the pruning. So if they lose although the best is well ahead, it
@@ -152,7 +137,7 @@ double Search::try_scouts(Seeds seeds) {
   const Scouts scouts = scout(seeds);
   const double weakest = this->weakest();
   const size_t rivals = std::ranges::count_if(scouts.energies(), [&](double energy) {
-    return energy > kRival * weakest + kNegligible * als_.energy();
+    return energy > kRival * weakest + kNegligibleShare * als_.energy();
   });
   if (rivals == 0) return 0;
   const double gain = contest(with_finds(scouts, rivals), kFewSweeps, 0);
@@ -183,9 +168,7 @@ double Search::try_folds() {
   Shards wide = times(scouts.rows, scouts.choice(scouts.finds.size()));
   for (size_t mode = 0; mode < wide.own.size(); ++mode)
     wide.own[mode] = side_by_side(best_.rows.own[mode], wide.own[mode]);
-  Shards rows = times(wide, folded->mix);
-  if (als_.settings().nonnegative()) rows = positive_part(std::move(rows));
-  return judge(als_.factors(std::move(rows)), kSomeSweeps, 0);
+  return judge(als_.factors(feasible(als_, times(wide, folded->mix))), kSomeSweeps, 0);
 }
 
 // A cut in time parts a community whose members drift, and any other parts overlapping patterns.
@@ -260,7 +243,7 @@ double Search::try_model(Factors other) {
                                     : contest(joined(best_.rows, columns(other.rows, novel)),
                                               kSomeSweeps, clear_win());
   const double lead = als_.cost(best_) - als_.cost(other);
-  if (!(lead > clear_win() + kNegligible * als_.energy())) return gain;
+  if (!(lead > clear_win() + kNegligibleShare * als_.energy())) return gain;
   std::swap(best_, other);
   return gain + lead + contest(joined(best_.rows, other.rows), kSomeSweeps, clear_win());
 }
@@ -313,7 +296,7 @@ bool Search::unfold() {
 
 bool Search::try_faint() {
   const double rounding = kMostRounding * als_.energy();
-  const std::vector<double> before = losses(best_.grams, kNegligible);
+  const std::vector<double> before = losses(best_.grams, kNegligibleShare);
   if (!(before.front() < rounding)) return false;
   const Scouts scouts = scout(Seeds::kUsual);
   const size_t rivals = std::ranges::count_if(
@@ -323,7 +306,7 @@ bool Search::try_faint() {
   als_.sweep(challenger);
   const auto no_better = [](double now, double then) { return now <= kFaintLead * then; };
   if (als_.cost(challenger) > als_.cost(best_) + rounding ||
-      std::ranges::equal(losses(challenger.grams, kNegligible), before, no_better))
+      std::ranges::equal(losses(challenger.grams, kNegligibleShare), before, no_better))
     return false;
   best_ = std::move(challenger);
   return true;

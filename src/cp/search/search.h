@@ -20,6 +20,12 @@ inline constexpr double kClearLead = 1.25;
 // share of the gate's allowance.
 inline constexpr double kClearWin = 0.1;
 
+// A contest that gains less than this share of that is idle.
+inline constexpr double kIdleGain = 0.05;
+
+// Shares of the tensor's energy below this are lost in the rounding of floats.
+inline constexpr double kNegligibleShare = 3e-7;
+
 // How many scouts go out together in a probe, and in a search.
 size_t scout_count(int rank, tensor::Values values);
 size_t search_scouts(int rank, tensor::Values values);
@@ -29,9 +35,7 @@ size_t search_scouts(int rank, tensor::Values values);
 // its hosts, which tells it from the hundreds that do not.
 inline constexpr double kSampleCells = 200'000;
 
-// The same with columns of the signs that make each component as positive as it can be, and with
-// zeros for what is still negative.
-Shards positive_part(Shards rows);
+Shards times(const Shards& rows, const PerMode& mix);  // Each mode's by its matrix. Local.
 
 class Search {
  public:

@@ -49,7 +49,11 @@ using MissedCells = tensor::Buffer<Missed>;
 using Odds = tensor::Buffer<double>;  // For each missed cell, in proportion to its chance.
 
 // A draw is a race: each cell finishes after a random time that is divided by its odds.
-using Race = std::vector<Seed>;
+struct Finish {
+  double time;
+  Seed cell;
+};
+using Race = std::vector<Finish>;  // The first few that are unlike each other, in order.
 
 struct Draw {
   double share;  // Of the seeds.
@@ -60,7 +64,9 @@ struct Draw {
 // the cell alone. A draw that has too few cells leaves its seeds to the next.
 constexpr std::array<Draw, 6> kDraws{
     {{0.375, true}, {0.25, true}, {0.15625, false}, {0.09375, false}, {0.0625, false}, {1, false}}};
-using Races = std::array<Race, kDraws.size()>;
+
+// By block, and by fiber.
+constexpr std::array<Draw, 2> kFineDraws{{{0.5, true}, {1, false}}};
 
 uint64_t hash_in(int mode, tensor::Index index) { return mix(uint64_t{index} * 8 + mode + 1); }
 
@@ -85,7 +91,7 @@ MissedCells missed_cells(const tensor::Cells& sample, const Residual& among) {
   const Weights& weights = among.weights;
   std::vector<MissedCells> by_slot(thread_count());
   for (auto& part : by_slot) part.reserve(sample.pieces() / by_slot.size());
-  tensor::predict(sample, among.explained.owned(),
+  tensor::predict(sample, among.layout.for_cells(among.explained, sample),
                   [&](const tensor::Block& block, auto predicted, int slot) {
                     for (size_t i = 0; i < block.size; ++i) {
                       const double residual = block.value[i] - predicted[i];
@@ -161,7 +167,7 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   const int modes = all.modes();
   FiberSums sums(all, seed);
   const double per_energy = kUsualCount / mean;
-  tensor::predict(all, explained.owned(), [&](const auto& block, auto predicted, int) {
+  tensor::predict(all, layout.for_cells(explained), [&](const auto& block, auto predicted, int) {
     FiberSums::OfBlock places;
     sums.fetch(block, places);
     for (size_t i = 0; i < block.size; ++i) {
@@ -211,10 +217,17 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   return kept.sample(std::min(3 * kSiftedCells / (kept.pieces() + 1), 1.0), seed);
 }
 
+// Members hold different sources. So where the source is free, the other cells of a `sum` stand for
+// as many on each member, or patterns of many sources would lose every race on a large team.
+double on_all_members(const Layout& layout, int first_free, double sum, double own) {
+  return first_free == 0 ? sum + (layout.team().size() - 1) * (sum - own) : sum;
+}
+
 // For each cell, the sum of `amounts` over the cells that differ from it only in the `free` modes.
 // Groups whose hashes collide are summed together. A cell is no evidence for its own pattern beyond
 // its true size, or the lone cells of a core would outbid real patterns.
-Odds sums_along(const MissedCells& cells, const std::vector<int>& free, const Odds& amounts) {
+Odds sums_along(const Layout& layout, const MissedCells& cells, const std::vector<int>& free,
+                const Odds& amounts) {
   tensor::Buffer<double> groups(std::bit_ceil(4 * cells.size()), 0);
   tensor::Buffer<uint32_t> places(cells.size());
   for (size_t i = 0; i < cells.size(); ++i) {
@@ -226,18 +239,20 @@ Odds sums_along(const MissedCells& cells, const std::vector<int>& free, const Od
   for (size_t i = 0; i < cells.size(); ++i) groups[places[i]] += amounts[i];
   Odds sums(cells.size());
   for (size_t i = 0; i < cells.size(); ++i)
-    sums[i] = groups[places[i]] - cells[i].luck * amounts[i];
+    sums[i] =
+        on_all_members(layout, free[0], groups[places[i]], amounts[i]) - cells[i].luck * amounts[i];
   return sums;
 }
 
 // Finds scans and beacons, whose single cells look like noise: by the worst fiber through a cell. A
 // source that tries many ports on many hosts fills a block, which counts whole. If the block has
 // rank 1, two of its fibers give its energy. That is at most what the source did in that time bin.
-Odds by_fiber(const MissedCells& cells, const Odds& energies, int modes) {
+Odds by_fiber(const Layout& layout, const MissedCells& cells, const Odds& energies) {
+  const int modes = layout.modes();
   Odds worst(cells.size(), 0);
   Odds second(cells.size(), 0);
   for (int mode = 0; mode < modes; ++mode) {
-    const Odds fibers = sums_along(cells, {mode}, energies);
+    const Odds fibers = sums_along(layout, cells, {mode}, energies);
     for (size_t i = 0; i < cells.size(); ++i) {
       second[i] = std::max(second[i], std::min(worst[i], fibers[i]));
       worst[i] = std::max(worst[i], fibers[i]);
@@ -245,7 +260,7 @@ Odds by_fiber(const MissedCells& cells, const Odds& energies, int modes) {
   }
   std::vector<int> between(modes - 2);
   std::iota(between.begin(), between.end(), 1);
-  Odds odds = sums_along(cells, between, energies);
+  Odds odds = sums_along(layout, cells, between, energies);
   for (size_t i = 0; i < cells.size(); ++i) {
     const double pattern =
         std::max(worst[i], std::min(odds[i], worst[i] * second[i] / energies[i]));
@@ -256,10 +271,10 @@ Odds by_fiber(const MissedCells& cells, const Odds& energies, int modes) {
 
 // Finds small blocks, whose fibers may all be shorter than those of far more strays. If a block has
 // rank 1, the product of its fibers gives its energy. Its sums are exact, as errors multiply.
-Odds by_block(const MissedCells& cells, const Odds& energies, int modes) {
+Odds by_block(const Layout& layout, const MissedCells& cells, const Odds& energies) {
   Odds blocks = energies;
   std::vector<double*> sums(cells.size());
-  for (int mode = 0; mode < modes; ++mode) {
+  for (int mode = 0; mode < layout.modes(); ++mode) {
     const auto fiber = [&](size_t i) {
       return cells[i].hash - hash_in(mode, cells[i].index[mode]);
     };
@@ -271,7 +286,8 @@ Odds by_block(const MissedCells& cells, const Odds& energies, int modes) {
       *sums[i] += energies[i];
     }
     for (size_t i = 0; i < cells.size(); ++i)
-      blocks[i] *= std::max(*sums[i] / cells[i].square, 1.0);
+      blocks[i] *=
+          std::max(on_all_members(layout, mode, *sums[i], energies[i]) / cells[i].square, 1.0);
   }
   auto all = Eigen::ArrayXd::Map(blocks.data(), std::ssize(blocks));
   all = all.square().square().square();  // A keen draw.
@@ -281,10 +297,10 @@ Odds by_block(const MissedCells& cells, const Odds& energies, int modes) {
 // Finds communities, whose fibers are all short: by what is missed at each of a cell's two hosts,
 // on its port. In a block of rank 1 the product of the two grows with the block's energy. A scan
 // has one end at which there is almost nothing.
-Odds by_host(const MissedCells& cells, const Odds& unknown, int modes) {
+Odds by_host(const Layout& layout, const MissedCells& cells, const Odds& unknown) {
   Odds odds = unknown;
   for (const int other_end : kHostModes) {
-    const Odds slices = sums_along(cells, {other_end, modes - 1}, unknown);
+    const Odds slices = sums_along(layout, cells, {other_end, layout.modes() - 1}, unknown);
     for (size_t i = 0; i < cells.size(); ++i) odds[i] *= slices[i] * slices[i];
   }
   return odds;
@@ -346,9 +362,9 @@ bool alike(const Cell& a, const Cell& b, int modes, bool one_per_host) {
 
 // Adds the candidates, in order, that are unlike all in the race, until it has `count`.
 void fill(Race& race, const Race& candidates, size_t count, int modes, bool one_per_host) {
-  for (const Seed& candidate : candidates) {
-    const auto like = [&](const Seed& other) {
-      return alike(other, candidate, modes, one_per_host);
+  for (const Finish& candidate : candidates) {
+    const auto like = [&](const Finish& other) {
+      return alike(other.cell, candidate.cell, modes, one_per_host);
     };
     if (race.size() < count && std::ranges::none_of(race, like)) race.push_back(candidate);
   }
@@ -383,7 +399,7 @@ Race run_race(const tensor::Cells& sample, const MissedCells& cells, const Odds&
     if (is_like_a_winner(*next)) continue;
     const size_t i = next->second;
     winners.push_back(i);
-    Seed& cell = race.emplace_back();
+    Seed& cell = race.emplace_back(next->first).cell;
     for (int mode = 0; mode < sample.modes(); ++mode) {
       cell[mode] = sample.labels(mode)[cells[i].index[mode]];
     }
@@ -391,8 +407,37 @@ Race run_race(const tensor::Cells& sample, const MissedCells& cells, const Odds&
   return race;
 }
 
-Races run_races(const tensor::Cells& sample, const MissedCells& cells, size_t count, uint64_t seed,
-                std::span<const Seed> tried) {
+// The seeds of the whole team's races, one of which each member has run for each draw.
+std::vector<Seed> winners(const Layout& layout, std::span<const Draw> draws,
+                          std::vector<Race> races, size_t count) {
+  const auto merge = [&](const Bytes& earlier, const Bytes& later) {
+    auto merged = wire::decode_message<std::vector<Race>>(earlier);
+    const auto others = wire::decode_message<std::vector<Race>>(later);
+    for (size_t i = 0; i < draws.size(); ++i) {
+      Race both;
+      std::ranges::merge(std::exchange(merged.at(i), {}), others.at(i), std::back_inserter(both),
+                         {}, &Finish::time, &Finish::time);
+      fill(merged[i], both, count, layout.modes(), draws[i].one_per_host);
+    }
+    return wire::encode(merged);
+  };
+  Team& team = layout.team();
+  races = wire::decode_message<std::vector<Race>>(
+      team.broadcast(team.reduce(wire::encode(races), merge)));
+  Race drawn;
+  double share = 0;
+  for (size_t i = 0; i < draws.size(); ++i) {
+    share = std::min(share + draws[i].share, 1.0);
+    fill(drawn, races.at(i), share * count, layout.modes(), draws[i].one_per_host);
+  }
+  std::vector<Seed> seeds(drawn.size());
+  std::ranges::transform(drawn, seeds.begin(), &Finish::cell);
+  return seeds;
+}
+
+std::vector<Race> run_races(const Layout& layout, const tensor::Cells& sample,
+                            const MissedCells& cells, size_t count, uint64_t seed,
+                            std::span<const Seed> tried) {
   const int modes = sample.modes();
   Odds energies(cells.size());
   Odds unknown(cells.size());
@@ -400,16 +445,16 @@ Races run_races(const tensor::Cells& sample, const MissedCells& cells, size_t co
   std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
   const double bins = sample.labels(modes - 1).size();
   const std::array<std::function<Odds()>, kDraws.size()> odds{
-      [&] { return untried(sample, cells, tried, by_host(cells, unknown, modes)); },
+      [&] { return untried(sample, cells, tried, by_host(layout, cells, unknown)); },
       [&] {
         return untried(sample, cells, tried,
-                       by_host(cells, newest(sample, cells, bins / 6, unknown), modes));
+                       by_host(layout, cells, newest(sample, cells, bins / 6, unknown)));
       },
-      [&] { return by_fiber(cells, energies, modes); },
+      [&] { return by_fiber(layout, cells, energies); },
       [&] { return newest(sample, cells, 0.5, energies); },
       [&] { return by_bin(sample, cells, energies); },
       [&] { return energies; }};
-  Races races;
+  std::vector<Race> races(kDraws.size());
   parallel_teams(races.size(), [&](size_t i, int /*slot*/) {
     races[i] = run_race(sample, cells, odds[i](), count, kDraws[i].one_per_host, seed + i);
   });
@@ -425,15 +470,11 @@ tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
 
 std::vector<Seed> draw_seeds(const Residual& residual, const tensor::Cells& sample, size_t count,
                              uint64_t seed, std::span<const Seed> tried) {
-  const Races races =
-      run_races(sample, missed_cells(sample, residual), count, mix(mix(seed)), tried);
-  Race drawn;
-  double share = 0;
-  for (size_t i = 0; i < races.size(); ++i) {
-    share = std::min(share + kDraws[i].share, 1.0);
-    fill(drawn, races[i], share * count, sample.modes(), kDraws[i].one_per_host);
-  }
-  return drawn;
+  const Layout& layout = residual.layout;
+  seed = mix(mix(seed)) + kDraws.size() * layout.team().seat();
+  return winners(layout, kDraws,
+                 run_races(layout, sample, missed_cells(sample, residual), count, seed, tried),
+                 count);
 }
 
 std::vector<Seed> draw_fine_seeds(const Residual& residual, const tensor::Cells& sample,
@@ -464,8 +505,8 @@ tensor::Cells uncovered(const tensor::Cells& some, const Shards& rows) {
 
 std::vector<Seed> draw_on_fibers(const Residual& residual, const tensor::Cells& sifted,
                                  size_t count, uint64_t seed) {
-  const int modes = residual.layout.modes();
-  seed = mix(mix(seed));
+  const Layout& layout = residual.layout;
+  seed = mix(mix(seed)) + kFineDraws.size() * layout.team().seat();
   // Among patterns that are about as light as a core's grain, only the true sizes tell.
   MissedCells cells = missed_cells(sifted, residual);
   for (Missed& cell : cells) {
@@ -475,15 +516,12 @@ std::vector<Seed> draw_on_fibers(const Residual& residual, const tensor::Cells& 
   }
   Odds unknown(cells.size());
   std::ranges::transform(cells, unknown.begin(), &Missed::unknown);
-  std::array<Race, 2> races;
+  std::vector<Race> races(kFineDraws.size());
   parallel_teams(races.size(), [&](size_t i, int /*slot*/) {
-    const Odds odds = (i == 0 ? by_block : by_fiber)(cells, unknown, modes);
-    races[i] = run_race(sifted, cells, odds, count, /*one_per_host=*/i == 0, seed + 1 - i);
+    const Odds odds = (i == 0 ? by_block : by_fiber)(layout, cells, unknown);
+    races[i] = run_race(sifted, cells, odds, count, kFineDraws[i].one_per_host, seed + 1 - i);
   });
-  Race drawn;
-  fill(drawn, races.front(), count / 2, modes, true);
-  fill(drawn, races.back(), count, modes, false);
-  return drawn;
+  return winners(layout, kFineDraws, std::move(races), count);
 }
 
 size_t draw_label(const Residual& residual, int mode, uint64_t seed) {

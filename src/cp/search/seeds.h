@@ -1,6 +1,7 @@
 #pragma once
 
-// The cells from which scouts start. All of this is for a team of one.
+// The cells from which scouts start. The draws are collective: each member races its own cells,
+// and all get the first of the whole team. The other functions are local.
 
 #include <array>
 

@@ -26,7 +26,7 @@ cp::Summary published_summary(const ledger::Figures& figures, cp::Summary earlie
   summary.inner = (figures.energy + model_energy - residual) / 2;
   summary.accounts = earlier.accounts;
   summary.accounts.swept.changed = summary.accounts.now.changed;
-  if (!cp::is_inherited(earlier)) summary.accounts.swept.doubts |= cp::Accounts::kSearched;
+  if (!cp::is_inherited(earlier)) summary.accounts.swept.doubts |= cp::Accounts::kSearchedSince050;
   return summary;
 }
 

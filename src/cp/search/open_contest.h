@@ -1,0 +1,20 @@
+#pragma once
+
+// The search's contest (search.h) on all cells of any team, so that no core decides what it can
+// find. Scouts join the model as further columns, ALS fits them all, and the widened model is
+// pruned back to its rank.
+
+#include "cp/solve/als.h"
+
+namespace tidecp::cp {
+
+struct OpenContests {
+  std::optional<double> last_sweep;  // What the last winner's last sweep gained, if one has won.
+  std::vector<double> rivals;        // The energies of the last scouts that lost, descending.
+};
+
+// Holds contests until the scouts find nothing that matters. `model` is swept, before and
+// afterwards. Collective.
+OpenContests hold_open_contests(const Als& als, Factors& model, uint64_t seed);
+
+}  // namespace tidecp::cp
