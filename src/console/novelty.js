@@ -42,7 +42,7 @@ function patternsTable({ patterns, period_seconds: periodSeconds }) {
   );
   const side = (it, mode) => [
     it.top[mode].length ? label(mode, it.top[mode][0].label) : el("span", { class: "faint" }, "Left out"),
-    (it.counts[mode] ?? it.top[mode].length) > 1 && el("div", { class: "faint" }, it.counts[mode] ? `${count(it.counts[mode])} in all` : "And others"),
+    (it.counts[mode] ?? it.top[mode].length) > 1 && el("div", { class: "faint" }, it.counts[mode] ? `${it.counts[mode] > MOST_LABELS ? "About " : ""}${count(it.counts[mode])} in all` : "And others"),
   ];
   const row = (it) => [
     el("span", { class: "score" }, meter(it.score), it.score.toFixed(2)),

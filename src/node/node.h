@@ -96,7 +96,7 @@ class Node {
   FindingService findings_{env_, ledger_, readiness_};
   QueryService queries_{reads_, memory_, options_};
   ClusterService cluster_{rpc_, ledger_, readiness_, worker_, membership_, reads_, census_};
-  SiteService sites_{env_, ledger_, readiness_};
+  SiteService sites_{env_, ledger_, readiness_, rpc_.self()};
   AccessService access_{rpc_, ledger_, readiness_, options_.disk_limit_bytes};
   BackupService backups_{site_, readiness_};
   NetworkService networks_{site_, readiness_, memory_};

@@ -10,13 +10,24 @@ namespace {
 // Whether the newest batch was written while that node has been running.
 bool has_seen_a_batch(const ledger::State& state, NodeId node) {
   const auto& stripes = state.catalog.stripes;
-  return !stripes.empty() && stripes.back().receipt.era >= state.roster.members.at(node).booted_at;
+  const ledger::Member* member = state.roster.find(node);
+  return member != nullptr && !stripes.empty() && stripes.back().receipt.era >= member->booted_at;
 }
 
 }  // namespace
 
 void SiteService::start() {
   env_.spawn([this]() LOCKED { stamp_forever(); });
+  env_.spawn([this]() LOCKED { keep_root_on_time(); });
+}
+
+// The root's time ends the known-good entries that have an end.
+void SiteService::keep_root_on_time() {
+  for (const ledger::State& state = ledger_.state();; env_.sleep(ledger::kStampInterval)) {
+    const bool is_root = !state.work.workers->empty() && state.work.workers->front() == self_;
+    if (is_root && state.findings.known_good_stamp(0) != state.findings.known_good_stamp(INT64_MAX))
+      ledger_.compare_clocks();
+  }
 }
 
 // Records read no clock, so the leader dates the sensors' batches with one of its own.
@@ -27,10 +38,10 @@ void SiteService::stamp_forever() {
     });
     try {
       readiness_.await_arrival();
+      ledger_.compare_clocks();
       const ledger::State& state = ledger_.state();
-      const int64_t now = env_.wall_seconds();
-      const std::optional<NodeId> leader = ledger_.consensus().leader();
-      ledger_.propose(leader && has_seen_a_batch(state, *leader)
+      const int64_t now = ledger_.wall_seconds();
+      ledger_.propose(has_seen_a_batch(state, self_)
                           ? ledger::StampSensors{now}
                           : ledger::stamp_of_left_over(state.sensors, now));
     } catch (const Error& error) {

@@ -8,8 +8,8 @@ namespace tidecp::node {
 // The node's side of sites. Its methods take the node's lock. It borrows all that it is given.
 class SiteService final : public serve::SiteService {
  public:
-  SiteService(Env& env, ledger::Ledger& ledger, Readiness& readiness)
-      : env_(env), ledger_(ledger), readiness_(readiness) {}
+  SiteService(Env& env, ledger::Ledger& ledger, Readiness& readiness, NodeId self)
+      : env_(env), ledger_(ledger), readiness_(readiness), self_(self) {}
 
   void start();
 
@@ -21,12 +21,14 @@ class SiteService final : public serve::SiteService {
 
  private:
   void stamp_forever() LOCKED;
+  void keep_root_on_time() LOCKED;
   flows::Sites number(const flows::Enrolment& wanted, const ledger::BatchId& id,
                       std::optional<ledger::CursorMove> move);
 
   Env& env_;
   ledger::Ledger& ledger_ GUARDED;
   Readiness& readiness_ GUARDED;
+  const NodeId self_;
 };
 
 }  // namespace tidecp::node

@@ -137,6 +137,15 @@ void Ledger::refuse_if_cut_off() const {
     throw consensus_.unavailable("this node cannot reach a majority of the cluster");
 }
 
+void Ledger::compare_clocks() {
+  if (env_.now() < next_comparison_) return;
+  const std::optional<int64_t> middle = consensus_.middle_wall_seconds();
+  if (!middle) return;
+  next_comparison_ = env_.now() + 1min;
+  const int64_t lag = *middle - env_.wall_seconds();
+  clock_lag_ = std::abs(lag) > 1 ? lag : 0;  // Right clocks may be read in different seconds.
+}
+
 fragments::Targets Ledger::targets() const {
   fragments::Targets targets{.configurations = state_.roster.configurations(),
                              .era = consensus_.applied_index()};

@@ -81,6 +81,11 @@ class Ledger : private consensus::StateMachine {
     }
   }
 
+  // The time, for a node that decides by it for all. It is the voters' middle one, as of the last
+  // compare_clocks(). That asks them at most once a minute, and may block.
+  int64_t wall_seconds() const { return env_.wall_seconds() + clock_lag_; }
+  void compare_clocks();
+
   // Where to write an object now.
   fragments::Targets targets() const;
 
@@ -123,6 +128,8 @@ class Ledger : private consensus::StateMachine {
   State state_;
   std::atomic<size_t> snapshot_bytes_ = 0;  // Of the last one.
   bool in_touch_ = true;
+  int64_t clock_lag_ = 0;  // In seconds.
+  Time next_comparison_;
   mutable std::mutex shown_mutex_;
   ShownTokens shown_;
   ClusterId id_ = 0;  // The newest that has been applied.

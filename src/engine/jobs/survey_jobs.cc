@@ -29,7 +29,8 @@ SurveyStart SurveyJobs::take_start(const Plan& plan) {
   surveys.has_published = latest.attempt == plan.attempt.number;
   surveys.since_full = now - worker_.progress.surveyed_at.value_or(now);
   const uint64_t known_good =
-      state.findings.known_good_stamp(worker_.env().wall_seconds()) + state.networks.checksum();
+      state.findings.known_good_stamp(worker_.attempt.site.ledger.wall_seconds()) +
+      state.networks.checksum();
   return schedule_.take_start(
       {.now = now,
        .surveys = surveys,

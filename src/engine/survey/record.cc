@@ -15,7 +15,8 @@ bool is_much_alike(const ledger::Figures& before, const ledger::Figures& now) {
 }  // namespace
 
 std::vector<findings::KnownGood::Rule> known_good(const Attempt& attempt) {
-  return findings::rules_of(*attempt.state().findings.known_good(), attempt.env().wall_seconds());
+  return findings::rules_of(*attempt.state().findings.known_good(),
+                            attempt.site.ledger.wall_seconds());
 }
 
 findings::KnownGood known_good_of(const Attempt& attempt,

@@ -104,6 +104,31 @@ TEST_F(WrongClocks, AFastOneDatesNoArrivalForGood) {
   EXPECT_TRUE(world().run_until([&] { return state().latest()->figures.nonzeros == 20; }, 30s, 1s));
 }
 
+TEST_F(WrongClocks, TheLeaderAndTheRootGoByTheMiddleOne) {
+  found_with(3, {});
+  const NodeId leader = *cluster().leader();
+  const auto lag_of = [&](NodeId node) {
+    const NodeId other = (node + 1) % 3;
+    return cluster().machine(other).wall_seconds() - cluster().ledger(node)->wall_seconds();
+  };
+  cluster().machine(leader).conditions().wall_skew_seconds = -24 * kHour;
+  send(1, 0);
+  world().run_for(2s);
+  const int64_t now = cluster().machine((leader + 1) % 3).wall_seconds();
+  EXPECT_NEAR(state().sensors.sensors.at("p").last_batch, now, 5);
+
+  cluster().machine(leader).conditions().wall_skew_seconds = 0;
+  cluster().machine(0).conditions().wall_skew_seconds = -24 * kHour;
+  const findings::KnownGoodEntry entry{.host = "10.0.0.1", .until = static_cast<uint64_t>(now + 9)};
+  const ledger::Excuse excuse{{.add = {entry}}};
+  const auto add = [&](node::Node& node) {
+    cluster().machine(1).locked([&]() LOCKED { node.ledger().propose(excuse); });
+  };
+  ASSERT_EQ(cluster().ask(1, add), std::nullopt);
+  world().run_for(70s);
+  EXPECT_NEAR(lag_of(0), 0, 1);
+}
+
 class Forwarding : public SlowClock {};
 
 TEST_F(Forwarding, ANodeThatLagsCountsOldRowsByTheWindowThatItsWriterKnows) {

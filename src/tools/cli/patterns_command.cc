@@ -23,13 +23,17 @@ struct PatternsOptions {
   bool json = false;
 };
 
+constexpr uint64_t kMostCounted = 256;  // More labels are estimated from a sample.
+
 std::string labels_of(const json::value& pattern, std::string_view mode, const json::value& names) {
   std::vector<std::string> shown;
   for (const json::value& it : pattern.at("top").at(mode).as_array())
     shown.push_back(client::named(it.at("label"), &names));
   const json::value& count = pattern.at("counts").at(mode);
   if (!count.is_null() && count.to_number<uint64_t>() > shown.size())
-    shown.push_back(fmt::format("... {} in all", with_commas(count.to_number<uint64_t>())));
+    shown.push_back(fmt::format("... {}{} in all",
+                                count.to_number<uint64_t>() > kMostCounted ? "about " : "",
+                                with_commas(count.to_number<uint64_t>())));
   if (count.is_null() && shown.size() > 1) shown.emplace_back("... of an unknown number");
   return shown.empty() ? "unknown" : fmt::to_string(fmt::join(shown, ", "));
 }
