@@ -74,7 +74,7 @@ bool PatternSearches::before_round(const Step& /*step*/) {
       const ledger::State& state = attempt.state();
       terms.known_good_digest = state.findings.known_good_stamp(attempt.env().wall_seconds());
       terms.window_bins = state.retention.bins;
-      terms.limits = {window_start, ledger::PatternBook::most_bytes(state)};
+      terms.limits = {window_start, static_cast<double>(ledger::PatternBook::most_bytes(state))};
       return state.patterns.list;
     });
     terms.known_good = current_terms(attempt, team, store).known_good;

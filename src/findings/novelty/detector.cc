@@ -21,6 +21,10 @@ constexpr double kFibresShare = 0.45;
 constexpr double kPassShare = 0.4;
 constexpr double kRatesShare = 0.15;
 
+// One period's bursts may take so many times the bytes of the list. Most of them overlap, or will
+// not be listed.
+constexpr double kClaimedLists = 16;
+
 // The root's sum of all members' values. Each member decodes only what it is sent.
 template <class Value>
 Value reduce(Team& team, Value mine, auto add) {
@@ -38,6 +42,16 @@ CellCounts cells_by_period(const tensor::CellStore& store, uint64_t period_secon
     if (count > 0) cells[time.low / period_seconds * period_seconds] += count;
   }
   return cells;
+}
+
+// Small bursts still get the room that the large ones before them have left.
+Candidates within(Candidates best, double bytes) {
+  for (const Candidate& it : std::exchange(best.bursts, {})) {
+    if (it.claim_bytes() > bytes) continue;
+    bytes -= it.claim_bytes();
+    best.bursts.push_back(it);
+  }
+  return best;
 }
 
 // Each is scored again by what the candidates before it have left it.
@@ -125,10 +139,11 @@ class Detector::Search {
     Candidates all;
     for (const Candidates& it : by_part) all.add(it);
     all.keep_best();
-    return team_.agree(reduce(team_, std::move(all), [](Candidates& sum, const Candidates& more) {
+    all = reduce(team_, std::move(all), [](Candidates& sum, const Candidates& more) {
       sum.add(more);
       sum.keep_best();
-    }));
+    });
+    return team_.agree(within(std::move(all), kClaimedLists * terms_.limits.bytes));
   }
 
   void claim(PeriodPass& pass, const Candidates& best, const Followed& followed, bool is_closed) {
@@ -178,7 +193,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
 
   if (agenda.starts_anew) *this = {};
   rates_.resize(Counts::parts_of_member(team.size()));
-  Tracker tracker(team.is_root() ? listed.patterns : Patterns(), seconds);
+  Tracker tracker(team.is_root() ? listed.patterns : Patterns(), seconds, terms.limits);
   tracker.forget_open();
   if (agenda.judges_again && agenda.closing.size() > kSettlingTicks)
     tracker.forget_from(agenda.closing[kSettlingTicks]);
@@ -210,7 +225,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   }
   if (!team.is_root()) return {};
   const Progress progress = agenda.outcome(now);
-  return {std::move(tracker).finish(progress.newest(), terms.known_good, terms.limits), progress};
+  return {std::move(tracker).finish(progress.newest(), terms.known_good), progress};
 }
 
 size_t Detector::bytes() const {

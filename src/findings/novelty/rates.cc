@@ -26,6 +26,14 @@ float narrowness(Anchor::Kind kind) {
 
 }  // namespace
 
+double Candidate::claim_bytes() const {
+  using enum Anchor::Kind;
+  const bool is_narrow =
+      anchor.kind == kSourceHost || anchor.kind == kSourcePort || anchor.kind == kHostPort;
+  const double births = expected + priority / narrowness(anchor.kind);
+  return (is_narrow ? 1 : 2) * FactorBuilder::bytes_for(births);
+}
+
 float burst_surprise(double births, double expected) {
   if (births < 2 * expected + 2) return 0;
   return static_cast<float>(births * std::log(births / expected) -

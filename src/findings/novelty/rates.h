@@ -27,6 +27,9 @@ struct Candidate {
   float surprise = 0;          // Of a burst, or of each of the single fibres.
   float earlier_surprise = 0;  // Of such a fibre's earlier sightings.
   bool is_outlier = false;     // It is far heavier than the rest of any burst, and so claims first.
+
+  // Of a burst: about the most that the sums of its labels take while its fibres are claimed.
+  double claim_bytes() const;
 };
 
 // The share that each port has of all births, of late. Every worker has the same.

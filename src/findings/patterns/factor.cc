@@ -87,7 +87,7 @@ void FactorBuilder::flush() {
   factor_.span = {std::min(factor_.span.first, label), std::max(factor_.span.last, label)};
   if (factor_.is_sample() && hash(label) >= factor_.cutoff) return;
   weights_[label] += weight;
-  if (weights_.size() < 3 * Factor::kMostLabels) return;
+  if (weights_.size() < kMostHeld) return;
   factor_.cutoff = cutoff_for(weights_);
   absl::erase_if(weights_, [&](const auto& it) { return hash(it.first) >= factor_.cutoff; });
 }

@@ -54,7 +54,13 @@ class FactorBuilder {
   }
   Factor finish();
 
+  static double bytes_for(double labels) {
+    return 2 * sizeof(Loading) * std::min<double>(labels, kMostHeld);
+  }
+
  private:
+  static constexpr size_t kMostHeld = 3 * Factor::kMostLabels;
+
   void flush();
 
   Loading last_;  // Labels often come in runs.

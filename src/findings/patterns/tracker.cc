@@ -13,6 +13,9 @@ using flows::kDst, flows::kPort, flows::kSrc;
 
 constexpr uint64_t kDayPeriods = 24;
 
+// Only one list outlasts a search, so a backlog loses no more by this than a live feed does.
+constexpr size_t kHeldLists = 2;
+
 // A burst goes on while this share of its fibres come again. Fewer would do so by chance.
 constexpr double kLeastEcho = 0.05;
 constexpr uint64_t kIds = 1'000'000'000'000;
@@ -41,8 +44,8 @@ bool is_excused(const Block& block, const findings::KnownGood& known_good) {
 
 }  // namespace
 
-Tracker::Tracker(Patterns listed, uint64_t period_seconds)
-    : listed_(std::move(listed)), period_seconds_(period_seconds) {
+Tracker::Tracker(Patterns listed, uint64_t period_seconds, Limits limits)
+    : listed_(std::move(listed)), period_seconds_(period_seconds), limits_(limits) {
   for (const Shared<Pattern>& it : listed_)
     tracked_.push_back({*it, it->whole(), it->closed.empty() ? 0 : it->closed.last_seen()});
 }
@@ -82,7 +85,6 @@ void Tracker::index() {
 void Tracker::add(std::vector<Sighting> sightings, bool is_closed) {
   if (sightings.empty()) return;
   const uint64_t start = sightings.front().block.last_seen();
-  if (tracked_.size() > 4 * kMostPatterns) keep_best(start, 2 * kMostPatterns, SIZE_MAX);
   if (!matcher_) index();
   for (auto& [site, block, earlier_surprise] : sightings) {
     const auto whole = [&](size_t number) { return &tracked_[number].whole; };
@@ -97,12 +99,18 @@ void Tracker::add(std::vector<Sighting> sightings, bool is_closed) {
     if (is_echo && block.cells < kLeastEcho * it.whole.fibres) continue;
     (is_closed ? it.pattern.closed : it.pattern.open).add(block);
     it.whole.add(block);
-    matcher_->add(number, site, block);
+    matcher_->add(number, site, std::exchange(block, {}));
   }
+  double bytes = 0;
+  for (const Tracked& it : tracked_) bytes += it.pattern.bytes();
+  if (tracked_.size() > kHeldLists * kMostPatterns || bytes > kHeldLists * limits_.bytes)
+    keep_best(start, kHeldLists);
 }
 
 // Each site's shapes take turns by themselves, so that no site crowds out another's patterns.
-void Tracker::keep_best(uint64_t newest_closed, size_t count, size_t bytes) {
+void Tracker::keep_best(uint64_t newest_closed, size_t lists) {
+  const size_t count = lists * kMostPatterns;
+  double bytes = lists * limits_.bytes;
   std::vector<Merit> merits;
   for (const Tracked& it : tracked_) {
     merits.push_back(Merit::of(it.pattern.id, it.whole, newest_closed, period_seconds_));
@@ -149,15 +157,14 @@ void Tracker::give_ids() {
   }
 }
 
-Patterns Tracker::finish(uint64_t newest_closed, const findings::KnownGood& known_good,
-                         Limits limits) && {
+Patterns Tracker::finish(uint64_t newest_closed, const findings::KnownGood& known_good) && {
   std::erase_if(tracked_, [&](const Tracked& it) {
     const uint64_t end = it.whole.last_seen() + period_seconds_;
-    return end <= limits.window_start ||
+    return end <= limits_.window_start ||
            end + (kKeptPeriods - 1) * period_seconds_ <= newest_closed ||
            is_excused(it.whole, known_good);
   });
-  keep_best(newest_closed, kMostPatterns, limits.bytes);
+  keep_best(newest_closed, 1);
   give_ids();
   std::ranges::sort(tracked_, {}, [](const Tracked& it) { return it.pattern.id; });
   Patterns next;

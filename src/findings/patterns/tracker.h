@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/memory_budget.h"
 #include "findings/known_good.h"
 #include "findings/patterns/matcher.h"
 
@@ -16,7 +17,12 @@ struct Sighting {
 // list. It keeps nothing between searches, so a failure loses nothing.
 class Tracker {
  public:
-  Tracker(Patterns listed, uint64_t period_seconds);
+  struct Limits {
+    uint64_t window_start = 0;
+    double bytes = MemoryBudget::kUnlimited;  // Of the list. Between periods it holds twice that.
+  };
+
+  Tracker(Patterns listed, uint64_t period_seconds, Limits limits);
 
   // These take back what will be judged again: the open periods, or the patterns that began at
   // `start` or later. One that is found again gets its id back. Call them before add().
@@ -29,14 +35,9 @@ class Tracker {
   // They are of one period. Closed periods come in their order, and before the open ones.
   void add(std::vector<Sighting> sightings, bool is_closed);
 
-  struct Limits {
-    uint64_t window_start = 0;
-    size_t bytes = SIZE_MAX;
-  };
-
   // The best patterns that are neither too old nor excused, ascending by id. One that has not
   // changed is the same object as before.
-  Patterns finish(uint64_t newest_closed, const findings::KnownGood& known_good, Limits limits) &&;
+  Patterns finish(uint64_t newest_closed, const findings::KnownGood& known_good) &&;
 
   static constexpr size_t kMostPatterns = 2000;
   static constexpr uint64_t kKeptPeriods = 48;
@@ -49,11 +50,12 @@ class Tracker {
   };
 
   void index();
-  void keep_best(uint64_t newest_closed, size_t count, size_t bytes);
+  void keep_best(uint64_t newest_closed, size_t lists);
   void give_ids();
 
   Patterns listed_;
   uint64_t period_seconds_;
+  Limits limits_;
   std::vector<Tracked> tracked_;
   std::optional<Matcher> matcher_;  // Of `tracked_`.
 };
