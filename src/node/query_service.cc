@@ -87,7 +87,7 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
     }
     const Version version = outcome.view->info().version;
     const bool is_whole = outcome.rows.size() != first_rows;
-    Kept kept{.view = outcome.view,
+    Kept kept{.view = outcome.view->without_findings(),
               .heading = {version, question, outcome.query.group_by, outcome.query.times,
                           outcome.view->info().complete_from},
               .rows = std::move(outcome.rows),

@@ -49,6 +49,15 @@ const findings::Book& VersionView::findings() const {
   });
 }
 
+std::shared_ptr<const serve::View> VersionView::without_findings() const {
+  return locked(env_, [&]() LOCKED {
+    const auto copy = std::make_shared<VersionView>(*this);
+    copy->findings_.reset();
+    copy->patterns_ = {};
+    return copy;
+  });
+}
+
 // A version's coverage never changes, so the lock can be given up between its parts.
 serve::Coverage VersionView::coverage() const {
   const Version version = published_->version;

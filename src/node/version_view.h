@@ -28,6 +28,7 @@ class VersionView final : public serve::View {
                      const std::optional<std::vector<Key>>& after) const override;
   const findings::Book& findings() const override;
   Shared<patterns::List> patterns() const override { return patterns_; }
+  std::shared_ptr<const View> without_findings() const override;
 
  private:
   class Pages;
@@ -42,7 +43,7 @@ class VersionView final : public serve::View {
   const std::shared_ptr<const serve::VersionInfo> info_;
   mutable std::optional<Shared<findings::Book>> findings_
       GUARDED;  // Unset until stored ones are read.
-  const Shared<patterns::List> patterns_;
+  Shared<patterns::List> patterns_;
   const Time learnt_at_;
   const bool confirmed_;
   const flows::Notation notation_;

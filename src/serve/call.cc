@@ -127,6 +127,24 @@ void Call::reply(const json::value& document, int status) {
   exchange_.reply(status, kJsonType, to_text(document));
 }
 
+void Call::reply_with_list(std::string_view name,
+                           std::function<std::optional<json::value>()> next) {
+  Exchange::Source more = [next = std::move(next), separator = ""](Bytes& out) mutable {
+    while (out.size() < Exchange::kPieceBytes) {
+      const std::optional<json::value> item = next();
+      if (!item) {
+        out += "]}\n";
+        return false;
+      }
+      out.append(std::exchange(separator, ", ")).append(to_text(*item)).pop_back();
+    }
+    return true;
+  };
+  Bytes first = fmt::format(R"({{"{}": [)", name);
+  if (!more(first)) return exchange_.reply(200, kJsonType, first);
+  exchange_.stream(kJsonType, first, std::move(more));
+}
+
 Staleness Call::stamp(Version version, Staleness staleness) {
   // Rounding up keeps it an upper bound.
   staleness.seconds = std::ceil(staleness.seconds * 1000) / 1000;

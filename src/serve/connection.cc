@@ -71,6 +71,10 @@ awaitable<bool> Connection::serve_one() {
   const bool ends_by_closing = message.ends_by_closing();
   if (ends_by_closing) socket_.reset_if_closed(true);
   co_await send(message.take_output(), *memory);
+  if (const Message::SharedPart shared = message.take_shared(); shared.owner) {
+    co_await send(shared.bytes, *memory);
+    co_await send(shared.tail, *memory);
+  }
   for (size_t sent = 0; message.has_more();) {
     // The kernel takes the first bytes even from a client that reads none.
     if (sent > ConnectionPolicy::kUnreadBytes) memory->note_alive();
@@ -308,12 +312,12 @@ awaitable<void> Connection::run(Work work, const Message& message, Quota::Lease&
   memory.settle(message.output_bytes());
 }
 
-awaitable<void> Connection::send(Bytes bytes, Quota::Lease& memory) {
+awaitable<void> Connection::send(BytesView bytes, Quota::Lease& memory) {
   memory.settle(bytes.size());
   socket_.allow(policy_.idle);
   for (size_t sent = 0; sent < bytes.size();) {
     memory.note_progress(sent, bytes.size());
-    const size_t step = co_await socket_.write_some(BytesView(bytes).substr(sent));
+    const size_t step = co_await socket_.write_some(bytes.substr(sent));
     sent += step;
     workers_.sent_bytes += step;
     socket_.extend(socket_.waited({}) + policy_.idle);

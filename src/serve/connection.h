@@ -64,7 +64,7 @@ class Connection {
   void parse(Message& message, BytesView fresh);
   awaitable<void> run(Work work, const Message& message, Quota::Lease& memory,
                       std::function<void()> job);
-  awaitable<void> send(Bytes bytes, Quota::Lease& memory);
+  awaitable<void> send(BytesView bytes, Quota::Lease& memory);
 
   Socket& socket_;
   const Router& router_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -32,6 +33,8 @@ class Exchange {
   // sees that the reply was cut short.
   using Source = std::function<bool(Bytes& out)>;
 
+  static constexpr size_t kPieceBytes = size_t{32} << 10;  // Hundreds may be made at once.
+
   virtual ~Exchange() = default;
 
   virtual std::string_view method() const = 0;
@@ -53,6 +56,11 @@ class Exchange {
 
   virtual void set_header(std::string_view name, std::string_view value) = 0;
   virtual void reply(int status, std::string_view content_type, BytesView body) = 0;
+
+  // A reply of 200 with the bytes `middle`, which `owner` keeps. They are not copied if they are
+  // many, so that any number of replies can share them.
+  virtual void reply_around(std::string_view content_type, BytesView head, BytesView middle,
+                            BytesView tail, std::shared_ptr<const void> owner) = 0;
 
   // A reply of 200 in pieces. Each piece after the first is made when the client has taken the
   // last, after the handler has returned, so `rest` must own what it uses. It is null if there is

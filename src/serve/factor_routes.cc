@@ -83,7 +83,7 @@ void get_factor(const Services& services, Call& call) {
   const flows::Schema schema = services.cluster.settings().schema;
   const int mode = mode_of(call, schema);
   const Format format = format_of(call);
-  const std::shared_ptr<const View> view = services.versions.view(call.query());
+  const auto view = services.versions.view(call.query())->without_findings();
   const FactorText text{view->notation(), mode, format};
   const std::shared_ptr<FactorPages> pages = view->open_factor(text.mode);
   const auto append_page = [text, view, pages](Bytes& out) {

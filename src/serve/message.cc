@@ -84,11 +84,27 @@ void Message::set_header(std::string_view name, std::string_view value) {
 }
 
 void Message::reply(int status, std::string_view content_type, BytesView body) {
-  set_header("Content-Length", std::to_string(body.size()));
+  begin_whole(status, content_type, body.size());
+  if (!is_head()) output_ += body;
+}
+
+void Message::reply_around(std::string_view content_type, BytesView head, BytesView middle,
+                           BytesView tail, std::shared_ptr<const void> owner) {
+  begin_whole(200, content_type, head.size() + middle.size() + tail.size());
+  if (is_head()) return;
+  output_ += head;
+  if (middle.size() > kPieceBytes) {
+    shared_ = {std::move(owner), middle, Bytes(tail)};
+  } else {
+    output_.append(middle).append(tail);
+  }
+}
+
+void Message::begin_whole(int status, std::string_view content_type, size_t length) {
+  set_header("Content-Length", std::to_string(length));
   // The rest of an unread body would be taken for the next request.
   keeps_alive_ = !is_last_ && is_whole() && parser_.keep_alive();
   begin(status, content_type);
-  if (!is_head()) output_ += body;
 }
 
 void Message::stream(std::string_view content_type, BytesView first, Source rest) {

@@ -30,9 +30,17 @@ class Message final : public Exchange {
   void note_wait(Duration waited) { waited_ = waited; }
   void watch_client(std::function<bool()> is_abandoned) { is_abandoned_ = std::move(is_abandoned); }
 
+  // What follows the output of reply_around().
+  struct SharedPart {
+    std::shared_ptr<const void> owner;
+    BytesView bytes;
+    Bytes tail;
+  };
+  SharedPart take_shared() { return std::exchange(shared_, {}); }
+
   // The reply's bytes that are ready, and whether make_more() would give others.
   Bytes take_output() { return std::exchange(output_, {}); }
-  size_t output_bytes() const { return output_.size(); }
+  size_t output_bytes() const { return output_.size() + shared_.bytes.size(); }
   bool has_more() const { return source_ != nullptr; }
   void make_more();
 
@@ -53,6 +61,8 @@ class Message final : public Exchange {
   bool is_abandoned() const override { return is_abandoned_ && is_abandoned_(); }
   void set_header(std::string_view name, std::string_view value) override;
   void reply(int status, std::string_view content_type, BytesView body) override;
+  void reply_around(std::string_view content_type, BytesView head, BytesView middle, BytesView tail,
+                    std::shared_ptr<const void> owner) override;
   void stream(std::string_view content_type, BytesView first, Source rest) override;
   int status() const override { return status_; }
 
@@ -79,6 +89,7 @@ class Message final : public Exchange {
   bool is_head() const { return parser_.get().method() == boost::beast::http::verb::head; }
   void check_fields();
   [[noreturn]] void refuse(int status, const std::string& cause);
+  void begin_whole(int status, std::string_view content_type, size_t length);
   void begin(int status, std::string_view content_type);
   void add_piece(BytesView piece);
 
@@ -88,6 +99,7 @@ class Message final : public Exchange {
   std::function<bool()> is_abandoned_;
   Duration waited_{};
   Bytes output_;
+  SharedPart shared_;
   Source source_;
   size_t header_bytes_ = 0;  // As they were sent.
   size_t field_bytes_ = 0;

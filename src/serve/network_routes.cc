@@ -52,49 +52,60 @@ json::value or_null(std::string_view text) {
   return text.empty() ? json::value() : json::value(text);
 }
 
-// A document for each.
-json::array describe(const Services& services, networks::MaxMind& maxmind, const Call& call,
-                     const std::vector<std::string>& texts) {
-  std::vector<flows::Network> hosts;
-  std::vector<Key> addresses;
-  addresses.reserve(texts.size());
-  for (const std::string& text : texts)
-    addresses.push_back(hosts.emplace_back(parse_host(text)).addresses.first);
-  const Shared<networks::Table> table =
-      call.flag("allow_stale") ? services.networks.known() : services.networks.current();
-  networks::Table::Finder finder(*table);
-  const std::vector<networks::Origin> origins = maxmind.look_up(addresses);
-  const Caller& caller = call.caller();
-  std::optional<SiteScope> scope;
-  if (caller.is_bound()) scope.emplace(caller.sites, services.networks.host_sets(table, {}));
-  const auto is_shown = [&](std::string_view site) { return !scope || scope->has_site(site); };
-  json::array documents;
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    if (!hosts[i].site.empty()) insist_on_site(caller, hosts[i].site);
-    const bool is_seen = !scope || !hosts[i].site.empty() || scope->sees_name_of(addresses[i]);
-    const networks::Description it = is_seen
-                                         ? finder.describe({addresses[i], hosts[i].site}, is_shown)
-                                         : networks::Description();
-    const networks::Origin& origin = origins[i];
-    documents.push_back(json::object{{"name", or_null(it.name)},
-                                     {"site", or_null(it.site)},
-                                     {"tags", json::array(it.tags.begin(), it.tags.end())},
-                                     {"asn", origin.asn ? json::value(*origin.asn) : json::value()},
-                                     {"organisation", or_null(origin.organisation)},
-                                     {"country", or_null(origin.country)}});
+// The documents of some hosts, one at a time, since each may have thousands of tags. Only the
+// constructor can refuse.
+class HostDocuments {
+ public:
+  HostDocuments(const Services& services, networks::MaxMind& maxmind, const Call& call,
+                const std::vector<std::string>& texts) {
+    std::vector<Key> addresses;
+    addresses.reserve(texts.size());
+    for (const std::string& text : texts) {
+      flows::Network host = parse_host(text);
+      if (!host.site.empty()) insist_on_site(call.caller(), host.site);
+      addresses.push_back(host.addresses.first);
+      hosts_.emplace_back(host.addresses.first, std::move(host.site));
+    }
+    table_ = call.flag("allow_stale") ? services.networks.known() : services.networks.current();
+    origins_ = maxmind.look_up(addresses);
+    if (call.caller().is_bound())
+      scope_.emplace(call.caller().sites, services.networks.host_sets(table_, {}));
   }
-  return documents;
-}
+
+  std::optional<json::value> operator()() {
+    if (done_ == hosts_.size()) return std::nullopt;
+    const auto& [address, site] = hosts_[done_];
+    const networks::Origin& origin = origins_[done_++];
+    const auto is_shown = [&](std::string_view name) { return !scope_ || scope_->has_site(name); };
+    const bool is_seen = !scope_ || !site.empty() || scope_->sees_name_of(address);
+    const networks::Description it =
+        is_seen ? networks::Table::Finder(*table_).describe({address, site}, is_shown)
+                : networks::Description();
+    return json::object{{"name", or_null(it.name)},
+                        {"site", or_null(it.site)},
+                        {"tags", json::array(it.tags.begin(), it.tags.end())},
+                        {"asn", origin.asn ? json::value(*origin.asn) : json::value()},
+                        {"organisation", or_null(origin.organisation)},
+                        {"country", or_null(origin.country)}};
+  }
+
+ private:
+  std::vector<std::pair<Key, std::string>> hosts_;  // With their sites.
+  std::vector<networks::Origin> origins_;
+  Shared<networks::Table> table_;
+  std::optional<SiteScope> scope_;
+  size_t done_ = 0;
+};
 
 void get_host(const Services& services, networks::MaxMind& maxmind, Call& call) {
-  call.reply(describe(services, maxmind, call, {*call.text("address")}).front());
+  call.reply(*HostDocuments(services, maxmind, call, {*call.text("address")})());
 }
 
 void get_hosts(const Services& services, networks::MaxMind& maxmind, Call& call) {
   const auto hosts = call.body().list("hosts");
   if (!hosts || hosts->size() > kMostHosts)
     throw Error(Code::kInvalid, "hosts must list up to {} addresses", kMostHosts);
-  call.reply(json::object{{"hosts", describe(services, maxmind, call, *hosts)}});
+  call.reply_with_list("hosts", HostDocuments(services, maxmind, call, *hosts));
 }
 
 }  // namespace
@@ -108,9 +119,11 @@ Routes network_routes(const Services& services, std::shared_ptr<networks::MaxMin
        std::bind_front(put_networks, services), Work::kBatch,
        std::bind_front(check_size, services)},
       narrowed({"GET", "/v1/hosts/{address}", taking({{"allow_stale"}}), Audience::kReader,
-                [services, maxmind](Call& call) { get_host(services, *maxmind, call); }}),
+                [services, maxmind](Call& call) { get_host(services, *maxmind, call); },
+                Work::kList}),
       narrowed({"POST", "/v1/hosts", with_body({"hosts"}, {{"allow_stale"}}), Audience::kReader,
-                [services, maxmind](Call& call) { get_hosts(services, *maxmind, call); }}),
+                [services, maxmind](Call& call) { get_hosts(services, *maxmind, call); },
+                Work::kList}),
   };
 }
 

@@ -95,6 +95,7 @@ class FakeView final : public View, public std::enable_shared_from_this<FakeView
 
   const findings::Book& findings() const override { return book_; }
   Shared<patterns::List> patterns() const override { return {}; }
+  std::shared_ptr<const View> without_findings() const override { return shared_from_this(); }
 
  private:
   void list(findings::Kind kind, Key src, Key dst, Version born) {

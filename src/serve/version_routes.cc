@@ -91,13 +91,9 @@ void reply_with_version(const Services& services, Call& call, const View& view, 
   document["complete_from"] = info.complete_from ? info.complete_from->low : json::value();
   document["staleness"] = staleness_json(call.stamp(view));
   std::string text = to_text(document);
-  if (covers) {
-    const std::string_view members = covers->all();
-    text.resize(text.rfind('}'));
-    text.reserve(text.size() + members.size() + 32);
-    text.append(R"(, "covers": {)").append(members).append("}}\n");
-  }
-  call.exchange().reply(200, kJsonType, text);
+  if (!covers) return call.exchange().reply(200, kJsonType, text);
+  text.replace(text.rfind('}'), text.npos, R"(, "covers": {)");
+  call.exchange().reply_around(kJsonType, text, covers->all(), "}}\n", covers);
 }
 
 void pin_latest(const Services& services, CoversCache& cache, Call& call) {

@@ -141,6 +141,10 @@ class View {
   // The findings of this version among others.
   virtual const findings::Book& findings() const = 0;
   virtual Shared<patterns::List> patterns() const = 0;  // Likewise.
+
+  // A view holds all findings and patterns of its moment, which no budget counts. Whoever keeps one
+  // while a client reads takes this instead, and asks it for neither.
+  virtual std::shared_ptr<const View> without_findings() const = 0;
 };
 
 }  // namespace tidecp::serve
