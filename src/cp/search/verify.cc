@@ -4,12 +4,13 @@
 
 #include "cp/outsize.h"
 #include "cp/search/gather.h"
-#include "cp/search/improve.h"
+#include "cp/search/seeded_refit.h"
 
 namespace tidecp::cp {
 namespace {
 
 constexpr double kTolerance = 1e-5;
+constexpr int kIdleSteps = 4;  // Of a seeded refit, before it ends.
 
 Verification refit(Context context, const Model& model, const tensor::Cells& all,
                    VerifyEffort effort, uint64_t seed, NoteProgress note) {
@@ -42,9 +43,14 @@ Verification refit(Context context, const Model& model, const tensor::Cells& all
     }
   }
   if (effort.contests > 0) {
-    Factors built = als.zeros(rank);
-    improve(als, built, {.growth = 1}, seed);
-    result.seeded = converged_fit(als.factors(whole(als.layout(), built.rows)));
+    const int most_idle = kIdleSteps + effort.contests - 1;
+    result.seeded = converged_fit(seeded_refit(als, most_idle, seed));
+    // Components that cancel early can trap a signed refit, and a nonnegative model is signed too.
+    if (!context.settings.nonnegative()) {
+      context.settings.factors = factors::Kind::kNonnegative;
+      Shards rows{.own = seeded_refit(Als(context, all), most_idle, ~seed).rows.own};
+      result.seeded = std::max(result.seeded, converged_fit(als.factors(std::move(rows))));
+    }
     count_step();
   }
   return result;

@@ -9,7 +9,7 @@ namespace tidecp::cp {
 struct VerifyEffort {
   int random_starts = 5;  // Each is run with the modes in both orders.
   int most_sweeps = 300;  // ALS stops earlier once the fit moves by under 1e-5 of itself.
-  int contests = 1;       // With 0 there is no seeded refit. Its plan decides how many it holds.
+  int contests = 1;       // With 0 there is no seeded refit. Each further one prolongs it by a step.
 };
 
 // Exact fits, the same on every member.
@@ -17,7 +17,7 @@ struct Verification {
   double fit = 0;        // Of the model itself.
   double continued = 0;  // Of ALS continued from it.
   double random = 0;     // The best of the random-start refits.
-  double seeded = 0;     // Of the search, from nothing.
+  double seeded = 0;     // Of a model grown from nothing. See seeded_refit.h.
   uint64_t nonzeros = 0;
 
   // The model's fit over that of the best refit. The promise is that this is kPromisedRatio or
