@@ -18,8 +18,9 @@ namespace {
 constexpr double kCandidates = 30'000;  // The cells, over the team, from which a step draws seeds.
 constexpr double kLargeCell = 4;        // From so many times the mean energy on, size draws a cell.
 constexpr double kSharedLabel = 0.3;    // What is left of the odds for each label that a seed has.
+constexpr size_t kBroadEvery = 5;       // Of the seeds.
 constexpr int kMostSteps = 60;
-constexpr int kSweeps = 3;  // Of a widened model, and of a narrowed one.
+constexpr int kSweeps = 3;           // Of a widened model, and of a narrowed one.
 constexpr double kIdleShare = 1e-3;  // Of the fit.
 constexpr double kRounding = 1e-6;   // Of an energy.
 
@@ -149,7 +150,8 @@ Factors swept(const Als& als, Shards rows) {
   return factors;
 }
 
-// The model, with a column for each seed that is that one cell at the usual size.
+// The model, with a column for each seed that is that one cell at the usual size. Some columns span
+// all labels after the two hosts instead, and find services whose clients take turns.
 Shards widened_by(const Als& als, const Factors& model, std::span<const Cell> seeds) {
   const Layout& layout = als.layout();
   const float height = std::pow(als.mean_energy(), 0.5 / layout.modes());
@@ -158,7 +160,8 @@ Shards widened_by(const Als& als, const Factors& model, std::span<const Cell> se
     const std::span<const Key> keys = layout.keys(mode);
     tensor::Matrix added(keys.size(), seeds.size());
     for_each_row(keys.size(), [&](size_t i) {
-      for (size_t s = 0; s < seeds.size(); ++s) added(i, s) = seeds[s][mode] == keys[i] ? height : 0;
+      for (size_t s = 0; s < seeds.size(); ++s)
+        added(i, s) = seeds[s][mode] == keys[i] || (mode > 1 && s % kBroadEvery == 0) ? height : 0;
     });
     rows.own.push_back(side_by_side(model.rows.own[mode], added));
   }
@@ -188,8 +191,9 @@ PerMode folded(const Als& als, const Factors& wide, double allowance) {
   const PerMode choice = others.choice(others.finds.size());
   for (size_t mode = 0; mode < mix.size(); ++mode) {
     const Small& both = found->mix[mode];
-    mix[mode] = Small(mix[mode].leftCols(rank) * both.topRows(rank) +
-                      mix[mode].rightCols(spare) * choice[mode] * both.bottomRows(choice[0].cols()));
+    mix[mode] =
+        Small(mix[mode].leftCols(rank) * both.topRows(rank) +
+              mix[mode].rightCols(spare) * choice[mode] * both.bottomRows(choice[0].cols()));
   }
   return mix;
 }

@@ -9,7 +9,7 @@ namespace tidecp::cp {
 struct VerifyEffort {
   int random_starts = 5;  // Each is run with the modes in both orders.
   int most_sweeps = 300;  // ALS stops earlier once the fit moves by under 1e-5 of itself.
-  int contests = 1;       // With 0 there is no seeded refit. Each further one prolongs it by a step.
+  int contests = 1;  // With 0 there is no seeded refit. Each further one prolongs it by a step.
 };
 
 // Exact fits, the same on every member.
