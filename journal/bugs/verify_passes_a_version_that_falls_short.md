@@ -6,6 +6,6 @@
 
 **Cause:** Since 59e84416 the seeded refit was the refresh's own `improve()`. It searched the same kind of core, and so missed the same patterns. Random starts find few scans. Every test that judged by `verify` was as blind.
 
-**Fix:** The seeded refit has its own seeds and steps, and reads all cells in each: `src/cp/search/seeded_refit.cc`. A signed `verify` also starts from a nonnegative model again. [The judge of the 2%](../judge-of-the-fit.md) has the design and the figures.
+**Fix:** The seeded refit has its own seeds and steps, and reads all cells in each: `src/cp/search/seeded_refit.cc`. A signed `verify` also starts from a nonnegative model again. [The judge of the fit](../judge-of-the-fit.md) has the design and the figures.
 
 **Test:** `SeededRefit.FailsAModelThatLacksWhatNoCoreCouldShow`, on one member and on three. The old `verify` gave its model 0.998, where the planted one shows 0.94. The script also says OK once the search is mended, so it was run on a build that had the new `verify` and the old search.
