@@ -132,10 +132,10 @@ export async function readHours(version) {
 // All pages of a version's findings.
 export async function readAllFindings(version, query) {
   const all = [];
-  for (let offset = 0; offset !== null; ) {
-    const { findings, next } = await readJson(version, "findings", { ...query, offset });
+  for (let place = {}; place; ) {
+    const { findings, after } = await readJson(version, "findings", { ...query, ...place });
     all.push(...findings);
-    offset = next;
+    place = after && { after };
   }
   return all;
 }

@@ -6,9 +6,13 @@ export function setCaller(whoami) {
   caller = whoami ?? {};
 }
 
+export function boundSites() {
+  return caller.sites ?? [];
+}
+
 // Such a token sees only its sites' findings and cells, and not the model, which is of all sites.
 export function isBound() {
-  return caller.sites?.length > 0;
+  return boundSites().length > 0;
 }
 
 // Why triage and the known-good list cannot be changed, or "".

@@ -1,6 +1,6 @@
 // Chooses the known-good entry that hides one finding, and as few others as it can.
 
-import { getJson, readAllFindings } from "./api.js";
+import { getJson, readAllFindings, send } from "./api.js";
 import { isBound } from "./caller.js";
 import { count } from "./format.js";
 
@@ -9,18 +9,19 @@ const HOSTS_AT_ONCE = 200;
 const ALL_LABELS = 1024;
 
 // An entry names a beacon by its servers, and a scan by its sources.
-function entryFor({ kind, src, dst, port, counts }) {
+async function entryFor({ kind, src, dst, port, counts }) {
   const ports = counts.ports === 1 && { port };
   const [host, peers, total] = kind === "beacon" ? [dst, src, counts.sources] : [src, dst, counts.destinations];
-  // A bound token's entry needs one end in its sites.
-  const site = isBound() && peers[0]?.split("@")[1];
+  // A bound token's entry needs one end in its sites, and is told of no other site.
+  const described = isBound() && total !== 1 ? (await send("POST", "hosts", { hosts: peers.slice(0, HOSTS_AT_ONCE) })).hosts : [];
+  const site = described.find((it) => it.site)?.site;
   const peer = total === 1 ? peers : site && [`::/0@${site}`];
   return { host, ...(peer && { peer }), ...ports };
 }
 
 // The hosts of a finding whose entries, with this peer and port, would excuse some of its flows.
 function hostsAtStake({ kind, src, dst, port, counts }, entry) {
-  const mayHave = (listed, total, wanted) => !wanted || listed.length < total || listed.includes(wanted[0]);
+  const mayHave = (listed, total, wanted) => !wanted || `${wanted[0]}`.includes("/") || listed.length < total || listed.includes(wanted[0]);
   if (!mayHave(port, counts.ports, entry.port)) return [];
   return [
     ...(mayHave(dst, counts.destinations, entry.peer) ? src : []),
@@ -31,7 +32,7 @@ function hostsAtStake({ kind, src, dst, port, counts }, entry) {
 // Gives the fields of the `entry`, and `notes` on what else it would do or leave undone.
 export async function planToHide(version, id) {
   const finding = await getJson(version, `findings/${encodeURIComponent(id)}`);
-  const entry = entryFor(finding);
+  const entry = await entryFor(finding);
   const [all, shared, others] = [new Set(entry.host), new Set(), new Set()];
   for (let first = 0; first < all.size; first += HOSTS_AT_ONCE) {
     const host = entry.host.slice(first, first + HOSTS_AT_ONCE);

@@ -1,5 +1,5 @@
 import { getCells, getJson, readAllFindings, readJson } from "./api.js";
-import { isBound } from "./caller.js";
+import { boundSites, isBound } from "./caller.js";
 import { cellsCard } from "./cells.js";
 import { NOISE_SHARE } from "./components.js";
 import { card, caveat, el, empty, show, table } from "./dom.js";
@@ -13,6 +13,7 @@ import { similarCard } from "./similar.js";
 
 const PEERS = 20;
 const HISTORY_PAGE = 1000;
+const PRIVATE = /^(10\.|127\.|169\.254\.|192\.168\.|172\.(1[6-9]|2\d|3[01])\.|100\.(6[4-9]|[7-9]\d|1[01]\d|12[0-7])\.|f[cd]\w\w:|fe[89a-f]\w:)/i;
 
 // A bar compares the label with the strongest label of that component, and never with the label's
 // other loadings, which may all be noise. `findings` are those that name the label in this mode.
@@ -57,6 +58,16 @@ function parseWanted(text) {
   const [, host, site = "", port] =
     text.match(/^\[(.+)\](@[^:]+)?(?::(\d+))?$/) ?? text.match(/^([^:]+|.+[/@][^:]+)():(\d+)$/) ?? [null, text];
   return { host: host + site, ...(port && { port }) };
+}
+
+// A private address is another host at each site, and without @SITE it is of none.
+function siteHint({ host, port }) {
+  if (!isBound() || !PRIVATE.test(host ?? "") || host.includes("@")) return null;
+  const link = (site) => {
+    const text = port ? `${host.includes(":") ? `[${host}]` : host}@${site}:${port}` : `${host}@${site}`;
+    return [" ", el("a", { href: `#/lookup/${encodeURIComponent(text)}` }, text)];
+  };
+  return caveat(["A site's private hosts have its name after their address:", boundSites().map(link)]);
 }
 
 // The newest first.
@@ -141,5 +152,5 @@ export function lookupPage(refresh, wanted) {
   }
 
   const parts = [similar, received, called, cells].map((it) => it.element);
-  return { element: el("div", {}, el("h1", {}, wanted), about, results, parts), update };
+  return { element: el("div", {}, el("h1", {}, wanted), siteHint(filter), about, results, parts), update };
 }

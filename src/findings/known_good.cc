@@ -4,6 +4,15 @@
 #include "networks/table.h"
 
 namespace tidecp::findings {
+namespace {
+
+// In a site's own entry, the peer ::/0@SITE also has the hosts that the table gives to that site.
+bool is_for_whole_site(const KnownGood::Rule& rule) {
+  return rule.peers && rule.peers->addresses == KnownGood::kAny &&
+         std::ranges::binary_search(rule.sites, rule.peers->site);
+}
+
+}  // namespace
 
 KnownGood::KnownGood(std::span<const Rule> rules, const flows::Sites& sites, Table table)
     : sites_(sites), table_(std::move(table)) {
@@ -14,6 +23,10 @@ KnownGood::KnownGood(std::span<const Rule> rules, const flows::Sites& sites, Tab
       hosts.push_back(rule.hosts);
     } else {
       narrowed_.push_back(rule);
+      if (is_for_whole_site(rule) && table_ && !table_hosts_.contains(rule.peers->site)) {
+        table_hosts_[rule.peers->site] =
+            table_->addresses_of([&](std::string_view it) { return it == rule.peers->site; });
+      }
       auto& group = narrowed[sites.in_order(rule.hosts)];
       for (const KeyRange peers : peers_of(rule)) group[peers].push_back(narrowed_.size() - 1);
     }
@@ -41,7 +54,11 @@ bool KnownGood::may_be_of_other_site(Key host, const Rule& rule) const {
 }
 
 std::vector<KeyRange> KnownGood::peers_of(const Rule& rule) const {
-  return rule.peers ? sites_.in_order(*rule.peers) : std::vector{kAny};
+  if (!rule.peers) return {kAny};
+  std::vector<KeyRange> peers = sites_.in_order(*rule.peers);
+  if (is_for_whole_site(rule) && table_)
+    std::ranges::copy(table_hosts_.at(rule.peers->site), std::back_inserter(peers));
+  return peers;
 }
 
 bool KnownGood::covers(Key source, Key destination, Key port) const {

@@ -66,6 +66,7 @@ class KnownGood {
 
   flows::Sites sites_;
   Table table_;
+  std::map<std::string, std::vector<KeyRange>> table_hosts_;  // Of the sites that are whole peers.
   Networks hosts_ = Networks::of({});
   std::vector<Rule> narrowed_;
 

@@ -81,6 +81,10 @@ serve::Identity ClusterService::identity() {
   return ledger_.shown_trial();
 }
 
+uint32_t ClusterService::protocol() {
+  return locked(env_, [&]() LOCKED { return ledger_.state().roster.protocol(); });
+}
+
 ClusterId ClusterService::trial() {
   if (has_met_data_ && known_trial() == 0) return 0;
   return locked(env_, [this]() LOCKED {

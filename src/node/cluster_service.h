@@ -22,6 +22,7 @@ class ClusterService final : public serve::ClusterService {
   serve::HistoryStatus history() override;
   bool is_ready() override;
   serve::Identity identity() override;
+  uint32_t protocol() override;
   ClusterId known_trial() override;
   ClusterId trial() override;
   bool promote() override;

@@ -10,7 +10,7 @@ bool is_query(const Route& route, const Call& call) {
   const auto is_given = [&](const char* name) { return call.takes(name) && call.text(name); };
   return route.work == Work::kQuery || route.work == Work::kDrillDown ||
          route.work == Work::kExport || is_given("label") || is_given("host") ||
-         route.pattern.starts_with("/v1/hosts") ||
+         route.pattern.starts_with("/v1/hosts/") ||
          (route.audience == Audience::kAdmin && route.pattern != "/v1/audit");
 }
 

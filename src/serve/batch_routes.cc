@@ -5,12 +5,14 @@
 
 #include "base/error.h"
 #include "flows/batch.h"
+#include "flows/unsure.h"
 #include "serve/batch_site.h"
 #include "serve/budget.h"
 #include "serve/documents.h"
 #include "serve/limits.h"
 #include "serve/routes.h"
 #include "serve/sensor_scope.h"
+#include "serve/stray_rows.h"
 
 namespace tidecp::serve {
 namespace {
@@ -126,8 +128,13 @@ void put_batch(const Services& services, Sensors& sensors, Budget& memory, Call&
   auto [entries, form, sites] = read_entries(services, call, memory.capacity(), entry_memory);
   const Names named = sites.names.empty() ? Names{call.text("site").value_or("")} : sites.names;
   claim_batch(services, call.caller(), producer, named, entries);
+  const std::vector<uint32_t> strays = stray_rows(services, call.caller(), entries);
   place_at_sites(services, call, {producer, seq}, move, sites, entries);
   std::optional former = place_at_site(services, call, {producer, seq}, move, entries);
+  // The first try may have come before the table made them strays.
+  if (!strays.empty() && services.sites.is_resend({producer, seq})) former = entries;
+  for (std::vector<Key>& ports = entries.keys[flows::kPort]; const uint32_t i : strays)
+    ports[i] = flows::unsure_port(ports[i]);
   const auto put = [&](tensor::Entries placed) {
     return services.batches.put(producer, seq, std::move(placed), form, move,
                                 [&](size_t bytes) { entry_memory.settle(bytes); });

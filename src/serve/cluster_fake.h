@@ -19,6 +19,7 @@ class FakeCluster final : public ClusterService {
   }
 
   Identity identity() override { return {{1}, {1}}; }
+  uint32_t protocol() override { return kLevel9; }
   ClusterId known_trial() override { return 0; }
   ClusterId trial() override { return 0; }
   bool promote() override { return false; }

@@ -134,6 +134,8 @@ class ClusterService {
   // nothing in a running cluster that is no trial.
   virtual ClusterId trial() = 0;
 
+  virtual uint32_t protocol() = 0;  // The cluster's level, as far as this node knows.
+
   // Ends a trial, and returns whether there was one.
   virtual bool promote() = 0;
 

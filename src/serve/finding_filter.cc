@@ -66,8 +66,8 @@ struct Ends {
 
 }  // namespace
 
-Arguments FindingFilter::arguments(std::string_view paging) {
-  return of_a_read({{"kind"},
+Arguments FindingFilter::arguments(std::initializer_list<Argument> paging) {
+  Arguments all = of_a_read({{"kind"},
                     {"host", Argument::kList},
                     {"port"},
                     {"site", Argument::kList},
@@ -80,8 +80,9 @@ Arguments FindingFilter::arguments(std::string_view paging) {
                     {"status", Argument::kList},
                     {"owner", Argument::kValueOrNone},
                     {"top"},
-                    {"limit"},
-                    {paging}});
+                    {"limit"}});
+  all.insert(all.end(), paging);
+  return all;
 }
 
 FindingFilter::FindingFilter(const Call& call, const flows::Sites& sites)

@@ -17,7 +17,7 @@ class FindingFilter {
   };
 
   // What it reads, and these.
-  static Arguments arguments(std::string_view paging);
+  static Arguments arguments(std::initializer_list<Argument> paging);
 
   // Throws kInvalid, or as EndFilter::sets() does.
   FindingFilter(const Call& call, const flows::Sites& sites, const Services& services);

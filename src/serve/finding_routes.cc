@@ -1,3 +1,6 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -31,12 +34,26 @@ Shared<networks::Table> names_of(const Services& services) try {
   return {};
 }
 
+// A finding's place in a list, which stays the same whichever others pass the filters.
+using Rank = std::pair<float, uint64_t>;
+
+Rank rank(const FindingFilter::Passed& it) { return {-it.score, it.finding->id}; }
+
+std::string text_of(Rank rank) { return fmt::format("{}_{}", -rank.first, rank.second); }
+
+std::optional<Rank> rank_after(const Call& call) {
+  const std::optional<std::string> text = call.text("after");
+  if (!text) return std::nullopt;
+  const std::pair<std::string, std::string> parts = absl::StrSplit(*text, absl::MaxSplits('_', 1));
+  Rank rank;
+  if (!absl::SimpleAtof(parts.first, &rank.first) || !absl::SimpleAtoi(parts.second, &rank.second))
+    throw Error(Code::kInvalid, "after must be an earlier page's, not {}", flows::excerpt(*text));
+  return Rank{-rank.first, rank.second};
+}
+
 // Puts those from `offset` on in order, as far as the page goes, and returns them.
 std::span<const FindingFilter::Passed> page_of(std::vector<FindingFilter::Passed>& passed,
                                                size_t offset, size_t limit) {
-  const auto rank = [](const FindingFilter::Passed& it) {
-    return std::tuple(-it.score, -it.finding->score, it.finding->id);
-  };
   const auto at = [&](size_t i) {
     return passed.begin() + static_cast<ptrdiff_t>(std::min(i, passed.size()));
   };
@@ -50,7 +67,8 @@ void get_findings(const Services& services, Call& call) {
   FindingFilter::check(call);
   const size_t top = top_of(call);
   const size_t limit = limit_of(call);
-  const uint64_t offset = call.integer("offset", 0, UINT32_MAX).value_or(0);
+  uint64_t offset = call.integer("offset", 0, UINT32_MAX).value_or(0);
+  const std::optional<Rank> after = rank_after(call);
   const auto view = services.versions.view(call.query());
   const FindingFilter filter(call, view->notation().sites(), services);
   const VersionInfo& info = view->info();
@@ -68,8 +86,10 @@ void get_findings(const Services& services, Call& call) {
   const uint64_t total = passed.size();
   const FindingWriter writer{view->notation(),   top,           &info, &filter.triage(),
                              names_of(services), filter.scope()};
+  if (after) offset += std::ranges::count_if(passed, [&](auto& it) { return rank(it) <= *after; });
   Page page(limit);
-  for (const auto& [score, finding] : page_of(passed, offset, limit)) {
+  const std::span wanted = page_of(passed, offset, limit);
+  for (const auto& [score, finding] : wanted) {
     if (!page.is_full()) page.add(writer.listed(filter.shown(*finding)));
   }
   const uint64_t next = offset + page.size();
@@ -82,6 +102,7 @@ void get_findings(const Services& services, Call& call) {
                      {"kinds", kinds_json(by_kind)},
                      {"next", next < total ? json::value(next) : json::value()},
                      {"findings", page.take()}};
+  if (next < total) reply["after"] = text_of(rank(wanted[next - offset - 1]));
   if (extent.unlisted.total() > 0 && filter.scope() == nullptr)
     reply["unlisted"] = kinds_json(extent.unlisted);
   if (extent.unlisted.total() > 0 ||
@@ -231,11 +252,11 @@ void get_events(const Services& services, Call& call) {
 
 Routes finding_routes(const Services& services) {
   return {
-      narrowed({"GET", "/v1/versions/{version}/findings", FindingFilter::arguments("offset"),
+      narrowed({"GET", "/v1/versions/{version}/findings", FindingFilter::arguments({{"offset"}, {"after"}}),
                 Audience::kReader, std::bind_front(get_findings, services), Work::kList}),
-      narrowed({"GET", "/v1/findings", FindingFilter::arguments("after"), Audience::kReader,
+      narrowed({"GET", "/v1/findings", FindingFilter::arguments({{"after"}}), Audience::kReader,
                 std::bind_front(get_history, services), Work::kList}),
-      narrowed({"GET", "/v1/events", FindingFilter::arguments("after"), Audience::kReader,
+      narrowed({"GET", "/v1/events", FindingFilter::arguments({{"after"}}), Audience::kReader,
                 std::bind_front(get_events, services), Work::kList}),
       narrowed({"GET", "/v1/findings/{id}", of_a_read(), Audience::kReader,
                 std::bind_front(get_finding, services)}),

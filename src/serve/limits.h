@@ -79,6 +79,7 @@ struct ConnectionPolicy {
   // With more connections, or fewer free descriptors, those silent for longest are closed.
   size_t connections = 32'768;
   static constexpr int kSpareDescriptors = 256;
+  static constexpr int kSureDescriptorsOneIn = 16;  // Clients get so many under any limit.
 
   // A request gets `patience` for its header, for each wait for room, and for its body. The body
   // gets a further second for each kSlowestBytesPerSecond that has arrived.

@@ -108,7 +108,7 @@ void get_patterns(const Services& services, Call& call) {
 }  // namespace
 
 Routes pattern_routes(const Services& services) {
-  return {narrowed({"GET", "/v1/versions/{version}/patterns", FindingFilter::arguments("offset"),
+  return {narrowed({"GET", "/v1/versions/{version}/patterns", FindingFilter::arguments({{"offset"}}),
                     Audience::kReader, std::bind_front(get_patterns, services), Work::kList})};
 }
 

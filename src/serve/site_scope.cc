@@ -20,6 +20,12 @@ Networks SiteScope::not_foreign_among(const Networks& hosts) const {
   return own_among(hosts).with(of_any_site_->left_of(hosts.ranges()));
 }
 
+bool SiteScope::shares_addresses() const {
+  return std::ranges::any_of(of_any_site_->ranges(), [&](flows::KeyRange it) {
+    return !it.meets(kSitedKeys) && !own_->left_of({&it, 1}).empty();
+  });
+}
+
 bool SiteScope::sees_name_of(Key host) const {
   return own_->contains(host) || !(of_any_site_->contains(host) || flows::is_private(host));
 }

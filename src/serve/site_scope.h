@@ -36,6 +36,9 @@ class SiteScope {
   flows::KeyRanges peers() const;
   bool sees_cell(Key source, Key destination) const;
 
+  // Whether the table gives another site any host that has no @SITE.
+  bool shares_addresses() const;
+
   // Whether it gets a host's name and tags. A private host of no site is the operator's.
   bool sees_name_of(Key host) const;
 

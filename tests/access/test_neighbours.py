@@ -3,16 +3,21 @@
 import random
 import re
 import ssl
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from promises.nemesis import kill, start
+from promises.nemesis import eventually, kill, start
 from support.api import connect
-from support.customers import Customers, beacon
+from support.browser import Browser
+from support.console import browser
+from support.customers import Customers, Row, beacon
 from support.trial import StartCluster, tidecp
+
+__all__ = ["browser"]
 
 TABLE = "network,site,tags\n81.2.3.0/24,north,\n50.2.3.0/24,south,\n60.1.1.1,,threat\n"
 SERVER = "203.0.113.7"
@@ -168,3 +173,63 @@ def test_the_audit_log_has_the_table_and_the_look_ups_of_hosts(world: Customers)
     )
     assert (first["body"], second["body"], second["body_bytes"]) == (TABLE, table[: 16 << 10], len(table))
     assert (look_up["who"], look_up["target"]) == ("north", "/v1/hosts/81.2.3.4")
+
+
+def crowd(strangers: Iterable[str]) -> list[Row]:
+    """So many callers that a beacon to that server needs eleven bins to show."""
+    return [(it, SERVER, 443, 0, 1) for it in strangers]
+
+
+def test_a_collectors_rows_between_strangers_hide_no_beacon_of_another_site(world: Customers) -> None:
+    world.add_token("feed", "ingest", "north")
+    world.send("", beacon("50.2.3.4", SERVER, hours=range(4)))
+    world.send("north", crowd(f"198.18.0.{i}" for i in range(200)) + beacon("81.2.3.4", "203.0.113.9"), "feed")
+    assert [len(world.findings(it)) for it in ("north", "south")] == [1, 1]
+    (row,) = world.get("admin", "/v1/query", {"port": 443, "group_by": []}, "POST")["rows"]
+    assert (row["count"], row["unsure"]) == (0, 200)
+
+
+def test_such_rows_count_while_no_other_site_has_public_hosts(world: Customers) -> None:
+    world.add_token("feed", "ingest", "north")
+    world.get("admin", "/v1/networks", "81.2.3.0/24,,north\n", "PUT")
+    world.send("north", rows := beacon("198.18.0.1", SERVER), "feed")
+    world.get("admin", "/v1/networks", TABLE, "PUT")
+    world.batches -= 1
+    world.send("north", rows, "feed")
+    assert [it["counts"]["flows"] for it in world.findings()] == [72]
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_sites_public_hosts_put_off_no_beacon_of_another(world: Customers) -> None:
+    world.send("", beacon("50.2.3.4", SERVER, hours=range(4)) + crowd(f"81.2.3.{i}" for i in range(200)))
+    assert len(world.findings("south")) == 1
+
+
+def test_triage_between_two_pages_drops_no_finding(world: Customers) -> None:
+    world.send("north", [(f"10.0.0.{i}", "10.0.1.1", port, 0, 1) for i in range(9) for port in range(1, 70 + i // 2)])
+    ids, seen = [it["id"] for it in world.findings("north")], []
+    after: str | None = ""
+    while after is not None:
+        page = world.get("north", f"/v1/versions/latest/findings?status=new&limit=2{after and f'&after={after}'}")
+        seen += [it["id"] for it in page["findings"]]
+        world.get("north", f"/v1/findings/{seen[-1]}", {"status": "false"}, "PATCH")
+        after = page.get("after")
+    assert seen == ids
+
+
+def test_a_bound_analyst_hides_and_finds_hosts_in_the_console(world: Customers, browser: Browser) -> None:
+    world.send("", [row for it in ("81.2.3.4", "81.2.3.5", "50.2.3.4") for row in beacon(it, SERVER)])
+    world.send("north", beacon("10.1.0.1", "203.0.113.9"))
+    (shared,) = world.findings("north", f"host={SERVER}")
+    url = world.secured.cluster.urls[0]
+    browser.open(url)
+    browser.enter("[name=token]", world.tokens["north"])
+    browser.wait_for(".tabs button", "All2")
+    browser.open(f"{url}/#/lookup/10.1.0.1")
+    browser.click("a[href='#/lookup/10.1.0.1%40north']")
+    browser.wait_for("h2", "Findings that name it")
+    browser.open(f"{url}/#/known-good?finding={shared['id']}")
+    eventually("the plan", lambda: browser.run("return document.querySelector('[name=peer]')?.value") == "::/0@north")
+    browser.click("#known-good button.primary")
+    eventually("the end of north's part", lambda: not world.findings("north", f"host={SERVER}"))
+    assert [it["src"] for it in world.findings("south")] == [["50.2.3.4"]]

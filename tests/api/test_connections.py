@@ -29,15 +29,18 @@ def test_thousands_of_connections_stay_open_and_are_all_served(
     assert {client.recv(12) for client in clients} == {b"HTTP/1.1 200"}
 
 
-def test_idle_clients_leave_a_node_its_descriptors(start_cluster: StartCluster, held: contextlib.ExitStack) -> None:
+@pytest.mark.parametrize(("limit", "free"), [(400, 200), (160, 100)])
+def test_idle_clients_leave_a_node_its_descriptors(
+    start_cluster: StartCluster, held: contextlib.ExitStack, limit: int, free: int
+) -> None:
     cluster = start_cluster(1)
     url, pid = cluster.urls[0], cluster.nodes[0].pid
     assert pid
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (400, 400))
-    clients = [held.enter_context(connect(url)) for _ in range(500)]
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limit))
+    clients = [held.enter_context(connect(url)) for _ in range(limit * 5 // 4)]
     assert Transport(timeout=60).request("PUT", f"{url}/v1/batches/p/0", BATCH).status == 200
     assert clients[0].recv(1) == b""
-    assert len(list(Path(f"/proc/{pid}/fd").iterdir())) < 320
+    assert len(list(Path(f"/proc/{pid}/fd").iterdir())) < limit - free
 
 
 def test_stalled_tls_clients_hold_up_nobody(

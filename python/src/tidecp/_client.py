@@ -280,12 +280,15 @@ class Client:
     def _list(self, name: str, filters: Mapping[str, str | float | Sequence[str]]) -> tuple[int, list[dict[str, Any]]]:
         """All pages of one of the latest version's lists, with that version."""
         found: list[dict[str, Any]] = []
-        version, offset = "latest", 0
-        while offset is not None:
-            page = self.get(f"/v1/versions/{version}/{name}?{urlencode({**_arguments(filters), 'offset': offset})}")
+        version, place = "latest", {"offset": 0}
+        while True:
+            page = self.get(f"/v1/versions/{version}/{name}?{urlencode({**_arguments(filters), **place})}")
             found += page[name]
-            version, offset = page["version"], page["next"]
-        return int(version), found
+            version = page["version"]
+            if page["next"] is None:
+                return int(version), found
+            # Triage between two pages would shift an offset.
+            place = {"after": page["after"]} if "after" in page else {"offset": page["next"]}
 
     def _change_known_good(self, verb: str, **entry: object) -> None:
         self._change("POST", "/v1/known-good", {verb: body_of(entry)})
