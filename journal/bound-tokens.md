@@ -12,6 +12,8 @@ The limits are part of the stored token, behind a flag in its role. A book of li
 
 ## Findings
 
+This section is of 0.8.0. [A view is now built from the own hosts](bound-views.md).
+
 Taking another site's hosts out of a reply is not enough, since filters are oracles: `host=10.0.0.5@south` on a shared beacon says whether that host is infected. So a finding is narrowed first, and every filter sees only the rest.
 
 `hide` already recomputes a beacon without some callers, and is used where the finding has all of them. For the rest it was wrong: it drops a scan whose source is hidden, and a distributed scan that has fewer than eight sources left, so a customer would not learn of a scan of its hosts. Those keep their own hosts and lose their figures.
@@ -68,4 +70,4 @@ Of 52 ways in which people and spreadsheets save the table, none was misread. Ei
 
 ## What stands in the way
 
-A bound token still learns totals: the numbers of cells and batches, the gaps between event ids, and a shared scan's score and hours. Rows between public hosts of no site are taken from any collector, and count in everyone's rules for crowded destinations.
+A bound token still learns totals: the numbers of cells and batches, the gaps between event ids, and a shared scan's score and hours.

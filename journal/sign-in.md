@@ -56,6 +56,8 @@ Anyone can make a node ask the provider about a code. Against a provider that he
 | A rate for each address | A constant that is wrong for an office behind one address at nine o'clock |
 | **Four turns for each address, taken before the body is read** | One more `Quota`. A sign-in waits behind at most four of each other address, and waiting bodies cannot fill the sign-ins' memory |
 
+Six addresses still took all 16 threads. More threads only move that number, and each has a TLS client of its own. So the line (`serve/sign_in_line.h`) now goes by what an address has done: one with nothing under way and no recent failure goes first, and displaces a sign-in that has run for a second. Among those the newest goes first, or a burst from 100 fresh addresses would be six seconds ahead of it. A stranger now needs over 16 fresh addresses a second.
+
 ## The tests' provider
 
 Glewlwyd starts in about a second on an SQLite file, so the eight tests take 14 s on two cores. Its user info answered 401 to every token. We first blamed a key without an id, but it wants `access-token-duration` set, which it calls optional. Only a user with no groups showed that, since others never need the user info.
@@ -65,5 +67,5 @@ With libjwt, the check of ID tokens ran 600,000 fuzzed inputs under AddressSanit
 ## What stands in the way
 
 - A group that is taken away counts until the session ends. Following it sooner needs refresh tokens in the ledger, or the provider's back-channel logout.
-- Strangers with many addresses, or behind the same balancer, can still delay real sign-ins.
+- Strangers behind the same balancer can still delay real sign-ins, since nothing tells them apart.
 - Glewlwyd is the only real provider that was tried.
