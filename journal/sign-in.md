@@ -56,7 +56,7 @@ Anyone can make a node ask the provider about a code. Against a provider that he
 | A rate for each address | A constant that is wrong for an office behind one address at nine o'clock |
 | **Four turns for each address, taken before the body is read** | One more `Quota`. A sign-in waits behind at most four of each other address, and waiting bodies cannot fill the sign-ins' memory |
 
-Six addresses still took all 16 threads. More threads only move that number, and each has a TLS client of its own. So the line (`serve/sign_in_line.h`) now goes by what an address has done: one with nothing under way and no recent failure goes first, and displaces a sign-in that has run for a second. Among those the newest goes first, or a burst from 100 fresh addresses would be six seconds ahead of it. A stranger now needs over 16 fresh addresses a second.
+Six addresses still took all 16 threads. More threads only move that number, and each has a TLS client of its own. So the line (`serve/sign_in_line.h`) now goes by what an address has done: the one with the fewest sign-ins under way goes first, and a recent failure counts as one. If it has none under way, it displaces one that has run for a second from an address with more. At first any failure forbade that, so one person's slip would have cost a whole office its turn. Among equals the newest goes first, or a burst from 100 fresh addresses would be six seconds ahead of it. A stranger now needs over 16 fresh addresses a second.
 
 ## The tests' provider
 

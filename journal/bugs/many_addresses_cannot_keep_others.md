@@ -6,6 +6,6 @@
 
 **Cause:** The 16 threads were given out in order of arrival.
 
-**Fix:** An address with nothing under way and no recent failure goes first, and displaces a slow sign-in ([sign-in.md](../sign-in.md#strangers-at-the-door)). Strangers who share the real one's address, as behind a balancer, cannot be told from it.
+**Fix:** The address with the fewest sign-ins under way or lately failed goes first, and displaces a slow sign-in ([sign-in.md](../sign-in.md#strangers-at-the-door)). Strangers who share the real one's address, as behind a balancer, cannot be told from it.
 
 **Test:** `test_many_addresses_cannot_keep_others_from_signing_in` in `tests/access/test_sign_in_faults.py`.

@@ -130,7 +130,8 @@ awaitable<void> Connection::answer(Message& message, Plan& plan,
       Bytes().swap(message.body());
     });
   }
-  if (sign_in && message.status() == 200) sign_in->note_success();
+  // A 403 is for someone whom the provider has vouched for.
+  if (sign_in && (message.status() == 200 || message.status() == 403)) sign_in->note_success();
 }
 
 // A header of the usual size never waits for room, and is counted only while it is half read. A

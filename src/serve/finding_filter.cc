@@ -68,19 +68,19 @@ struct Ends {
 
 Arguments FindingFilter::arguments(std::initializer_list<Argument> paging) {
   Arguments all = of_a_read({{"kind"},
-                    {"host", Argument::kList},
-                    {"port"},
-                    {"site", Argument::kList},
-                    {"tag", Argument::kList},
-                    {"direction"},
-                    {"min_score"},
-                    {"since"},
-                    {"component"},
-                    {"hide", Argument::kListOrNone},
-                    {"status", Argument::kList},
-                    {"owner", Argument::kValueOrNone},
-                    {"top"},
-                    {"limit"}});
+                             {"host", Argument::kList},
+                             {"port"},
+                             {"site", Argument::kList},
+                             {"tag", Argument::kList},
+                             {"direction"},
+                             {"min_score"},
+                             {"since"},
+                             {"component"},
+                             {"hide", Argument::kListOrNone},
+                             {"status", Argument::kList},
+                             {"owner", Argument::kValueOrNone},
+                             {"top"},
+                             {"limit"}});
   all.insert(all.end(), paging);
   return all;
 }

@@ -252,8 +252,9 @@ void get_events(const Services& services, Call& call) {
 
 Routes finding_routes(const Services& services) {
   return {
-      narrowed({"GET", "/v1/versions/{version}/findings", FindingFilter::arguments({{"offset"}, {"after"}}),
-                Audience::kReader, std::bind_front(get_findings, services), Work::kList}),
+      narrowed({"GET", "/v1/versions/{version}/findings",
+                FindingFilter::arguments({{"offset"}, {"after"}}), Audience::kReader,
+                std::bind_front(get_findings, services), Work::kList}),
       narrowed({"GET", "/v1/findings", FindingFilter::arguments({{"after"}}), Audience::kReader,
                 std::bind_front(get_history, services), Work::kList}),
       narrowed({"GET", "/v1/events", FindingFilter::arguments({{"after"}}), Audience::kReader,

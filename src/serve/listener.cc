@@ -128,7 +128,8 @@ bool Listener::is_full() {
   close(lowest_free);
   const long limit = sysconf(_SC_OPEN_MAX);
   return lowest_free >= limit - ConnectionPolicy::kSpareDescriptors &&
-         std::cmp_greater_equal(connections_.load(), limit / ConnectionPolicy::kSureDescriptorsOneIn);
+         std::cmp_greater_equal(connections_.load(),
+                                limit / ConnectionPolicy::kSureDescriptorsOneIn);
 }
 
 // Closes a hundredth of the connections, so that the search is shared among many new clients.

@@ -108,8 +108,9 @@ void get_patterns(const Services& services, Call& call) {
 }  // namespace
 
 Routes pattern_routes(const Services& services) {
-  return {narrowed({"GET", "/v1/versions/{version}/patterns", FindingFilter::arguments({{"offset"}}),
-                    Audience::kReader, std::bind_front(get_patterns, services), Work::kList})};
+  return {
+      narrowed({"GET", "/v1/versions/{version}/patterns", FindingFilter::arguments({{"offset"}}),
+                Audience::kReader, std::bind_front(get_patterns, services), Work::kList})};
 }
 
 }  // namespace tidecp::serve

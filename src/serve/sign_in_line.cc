@@ -32,7 +32,6 @@ awaitable<void> SignInLine::Place::await_turn() {
   if (!began_) throw Error(Code::kUnavailable, "this node is busy with too many sign-ins");
 }
 
-// Zero for a clean origin.
 size_t SignInLine::doubt_of(const Place& place, Time now) {
   return place.origin_.running + (now < place.origin_.doubted_until ? 1 : 0);
 }
@@ -43,13 +42,14 @@ void SignInLine::end(Place& running, Time now) {
   if (!running.has_succeeded_) running.origin_.doubted_until = now + policy_.idle;
 }
 
-bool SignInLine::displace_one(Time now) {
+bool SignInLine::displace_one_for(const Place& waiter, Time now) {
+  if (waiter.origin_.running > 0) return false;
   Place* chosen = nullptr;
   for (Place* it : running_) {
     if (now - *it->began_ < policy_.slow_after) break;
     if (chosen == nullptr || doubt_of(*it, now) > doubt_of(*chosen, now)) chosen = it;
   }
-  if (chosen == nullptr) return false;
+  if (chosen == nullptr || doubt_of(*chosen, now) <= doubt_of(waiter, now)) return false;
   chosen->is_displaced_ = true;
   chosen->client_.expire();
   end(*chosen, now);
@@ -63,7 +63,7 @@ void SignInLine::admit(Time now) {
     });
     Place& place = **next;
     if (place.origin_.running == policy_.sign_ins_of_one_origin) return;
-    if (running_.size() == policy_.sign_ins && (doubt_of(place, now) > 0 || !displace_one(now)))
+    if (running_.size() == policy_.sign_ins && !displace_one_for(place, now))
       return;
     running_.splice(running_.end(), waiting_, next);
     ++place.origin_.running;

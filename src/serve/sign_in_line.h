@@ -11,9 +11,10 @@
 namespace tidecp::serve {
 
 // Decides which sign-ins a node works on. Anyone may begin one, and only the provider can tell a
-// made-up code from a real one, so the line goes by what each Socket::origin() has done. An origin
-// is *clean* if it has no sign-in under way, and none has failed lately. Its sign-in goes first,
-// and takes the place of one that is slow. Only the thread of the event loop may use the line.
+// made-up code from a real one, so the line goes by what each Socket::origin() has done. Its *doubt*
+// is the number of its sign-ins under way, and one more if any has failed lately. The least doubted
+// goes first. One with none under way takes the place of a slow one that is more doubted. Only the
+// thread of the event loop may use the line.
 class SignInLine {
   struct Origin {
     size_t places = 0;  // Waiting or not.
@@ -57,7 +58,7 @@ class SignInLine {
  private:
   static size_t doubt_of(const Place& place, Time now);
   void admit(Time now);
-  bool displace_one(Time now);
+  bool displace_one_for(const Place& waiter, Time now);
   void end(Place& running, Time now);
 
   const ConnectionPolicy& policy_;

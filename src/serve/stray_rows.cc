@@ -15,7 +15,8 @@ std::vector<uint32_t> stray_rows(const Services& services, const Caller& caller,
       const Key host = entries.keys[mode][i];
       return flows::is_private(host) || scope->own().contains(host);
     };
-    if (!is_own(flows::kSrc) && !is_own(flows::kDst) && !flows::is_unsure(entries.keys[flows::kPort][i]))
+    if (!is_own(flows::kSrc) && !is_own(flows::kDst) &&
+        !flows::is_unsure(entries.keys[flows::kPort][i]))
       places.push_back(i);
   }
   return places;

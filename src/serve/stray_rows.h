@@ -1,7 +1,7 @@
 #pragma once
 
-#include "serve/services.h"
 #include "serve/access.h"
+#include "serve/services.h"
 
 namespace tidecp::serve {
 

@@ -237,7 +237,8 @@ def test_one_address_cannot_keep_others_from_signing_in(visitor: Visitor) -> Non
 @pytest.mark.parametrize(("addresses", "each"), [(6, 4), (100, 1)])
 def test_many_addresses_cannot_keep_others_from_signing_in(visitor: Visitor, addresses: int, each: int) -> None:
     provider = visitor.provider
-    visitor = Visitor(visitor.keys, visitor.node, provider, f"127.0.{each}.200")
+    # The usual address has failed before, which counts against it only beside strangers who have not.
+    visitor = visitor if each > 1 else Visitor(visitor.keys, visitor.node, provider, "127.0.1.200")
     provider.may_go_on.clear()
     provider.stalled.clear()
     strangers = [Visitor(visitor.keys, visitor.node, provider, f"127.0.{each}.{last + 1}") for last in range(addresses)]
