@@ -63,8 +63,7 @@ void SignInLine::admit(Time now) {
     });
     Place& place = **next;
     if (place.origin_.running == policy_.sign_ins_of_one_origin) return;
-    if (running_.size() == policy_.sign_ins && !displace_one_for(place, now))
-      return;
+    if (running_.size() == policy_.sign_ins && !displace_one_for(place, now)) return;
     running_.splice(running_.end(), waiting_, next);
     ++place.origin_.running;
     place.began_ = now;

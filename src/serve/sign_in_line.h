@@ -11,10 +11,10 @@
 namespace tidecp::serve {
 
 // Decides which sign-ins a node works on. Anyone may begin one, and only the provider can tell a
-// made-up code from a real one, so the line goes by what each Socket::origin() has done. Its *doubt*
-// is the number of its sign-ins under way, and one more if any has failed lately. The least doubted
-// goes first. One with none under way takes the place of a slow one that is more doubted. Only the
-// thread of the event loop may use the line.
+// made-up code from a real one, so the line goes by what each Socket::origin() has done. Its
+// *doubt* is the number of its sign-ins under way, and one more if any has failed lately. The least
+// doubted goes first. One with none under way takes the place of a slow one that is more doubted.
+// Only the thread of the event loop may use the line.
 class SignInLine {
   struct Origin {
     size_t places = 0;  // Waiting or not.

@@ -229,7 +229,9 @@ def test_a_bound_analyst_hides_and_finds_hosts_in_the_console(world: Customers, 
     browser.click("a[href='#/lookup/10.1.0.1%40north']")
     browser.wait_for("h2", "Findings that name it")
     browser.open(f"{url}/#/known-good?finding={shared['id']}")
-    eventually("the plan", lambda: bool(browser.run("return document.forms['known-good']?.peer.value === '::/0@north'")))
+    eventually(
+        "the plan", lambda: bool(browser.run("return document.forms['known-good']?.peer.value === '::/0@north'"))
+    )
     browser.click("#known-good button.primary")
     eventually("the end of north's part", lambda: not world.findings("north", f"host={SERVER}"))
     assert [it["src"] for it in world.findings("south")] == [["50.2.3.4"]]
