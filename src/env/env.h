@@ -65,17 +65,18 @@ inline constexpr size_t kLanes = 4;
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 
 // A connection is given up, with all that it holds, once data has gone unacknowledged for this
-// long. Left alone, TCP would resend for 15 minutes, at gaps that double. Over a sound link a
-// team's lane gets two more resends, since one lost message there ends the attempt.
-constexpr Duration unacknowledged_limit(Lane lane, bool vouched) {
-  return vouched && (lane == Lane::kRound || lane == Lane::kBulk) ? 14s : 5s;
-}
+// long. Left alone, TCP would resend for 15 minutes, at gaps that double.
+inline constexpr Duration kUnacknowledgedLimit = 5s;
+
+// Why the network has dropped messages.
+enum class Drop : uint8_t { kQueueFull, kConnectionBroke, kDialFailed };
 
 // Packets of data, and how many of them were repeats of one that the peer had not acknowledged.
 struct Transmissions {
   uint32_t sent = 0;
   uint32_t resent = 0;
   bool jammed = false;  // Some packet has been repeated twice, and is still not acknowledged.
+  uint32_t breaks = 0;  // Connections that ended although the peer took a new one at once.
 };
 
 // See Network::exchange_pulses().
@@ -96,9 +97,13 @@ class Network {
   // Runs under the lock, and must not wait.
   using Receiver = std::function<void(NodeId from, Lane lane, Bytes message)>;
 
+  // Likewise. It is told that messages which were sent on that lane may never arrive.
+  using DropHandler = std::function<void(NodeId to, Lane lane, Drop cause)>;
+
   virtual ~Network() = default;
 
   virtual void set_receiver(Receiver receiver) = 0;
+  virtual void set_drop_handler(DropHandler handler) = 0;
 
   // "host:port". A peer that calls in also tells its own address.
   virtual void set_address(NodeId peer, const std::string& address) = 0;
@@ -137,9 +142,6 @@ class Network {
 
   // If such a call has come since this was last asked, an index that the caller had committed.
   virtual std::optional<uint64_t> take_call_from_cluster() { return std::nullopt; }
-
-  // The links to these peers, and no others, are known to be sound. See unacknowledged_limit().
-  virtual void vouch_for(const std::vector<NodeId>& ascending) = 0;
 
   // Whether that peer's machine has answered, within this long, that nothing listens at its
   // address.

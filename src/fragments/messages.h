@@ -26,6 +26,7 @@ struct Get {
   static constexpr net::MessageKind kKind = 34;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   using Reply = std::vector<std::optional<Bytes>>;  // For as many as fit, and at least one.
 
   std::vector<FragmentId> fragments;

@@ -18,6 +18,10 @@ struct MemoryPolicy {
   double system_share = 0.05;  // For the kernel's buffers, and the least page cache.
   double work_share = 0.12;    // What work has when the room is full.
 
+  // Out of that, for the chunks that teams keep until their receipts come. Half of it is reached
+  // only while every stream of both lanes is full.
+  double unacknowledged_share = 0.02;
+
   // A node may inherit so much more than its room, if its disk has the space. What one step of a
   // refresh reads and writes then still fits in memory.
   double most_excess = 0.5;

@@ -8,16 +8,15 @@ namespace {
 constexpr size_t kChunkBytes = (size_t{1} << 20) - 64;  // With its header, within a size class.
 constexpr size_t kThrottledChunkBytes = (size_t{64} << 10) - 64;
 constexpr size_t kLeastThrottledBytes = size_t{4} << 10;
-constexpr size_t kWindowBytes = size_t{4} << 20;
-constexpr Duration kRoomPoll = 1ms;
 constexpr Duration kLongestWork = 2s;
-constexpr Step kLongestCall = 64;  // No call of a team takes so many steps.
 constexpr Step kNoStep = ~Step{0};
 
 Bytes join_chunks(std::vector<Payload> chunks) {
   if (chunks.size() == 1) return std::move(chunks.front()).release();
+  size_t bytes = 0;
+  for (const Payload& chunk : chunks) bytes += chunk.view().size();
   Bytes whole;
-  whole.reserve(chunks.size() * chunks.front().view().size());
+  whole.reserve(bytes);
   for (Payload& chunk : chunks) whole += Payload(std::move(chunk)).view();
   return whole;
 }
@@ -61,13 +60,13 @@ Step Mailbox::send(const std::vector<Outgoing>& parcels, bool may_throttle) {
   env_.locked([&] {
     throw_if_ended();
     office_.rpc().router().detours().find(ways);
+    throw_if_ended();
+    for (const Transfer& transfer : transfers) office_.streams().announce(stream_to(transfer.to));
     while (!transfers.empty()) {
-      wait_for_room(transfers);
-      if (may_throttle && office_.rpc().throttle().is_limited()) {
-        send_throttled_chunks(step, transfers);
-      } else {
-        send_chunks(step, transfers, kChunkBytes);
-      }
+      const bool is_throttled = may_throttle && office_.rpc().throttle().is_limited();
+      const bool sent_any = is_throttled ? send_throttled_chunks(step, transfers)
+                                         : send_chunks(step, transfers, kChunkBytes);
+      if (!sent_any) wait_for_room(transfers, is_throttled ? kThrottledChunkBytes : kChunkBytes);
       std::erase_if(transfers, std::mem_fn(&Transfer::done));
     }
     box_->sent_before = next_step_;
@@ -75,51 +74,59 @@ Step Mailbox::send(const std::vector<Outgoing>& parcels, bool may_throttle) {
   return step;
 }
 
-bool Mailbox::has_room(const Transfer& transfer) const {
-  return office_.rpc().router().queued_bytes(transfer.to, lane_) < kWindowBytes;
-}
-
-void Mailbox::wait_for_room(const std::vector<Transfer>& transfers) {
-  const auto any_room = [&] {
-    return std::ranges::any_of(transfers, [this](const Transfer& one) { return has_room(one); });
-  };
-  if (any_room()) return;
+void Mailbox::wait_for_room(const std::vector<Transfer>& transfers, size_t chunk_bytes) {
   for (const Transfer& transfer : transfers) box_->awaited[transfer.to] = {};
-  watch(kNoStep, kRoomPoll, any_room);
+  watch(kNoStep, [&] {
+    office_.wake_on_room(box_);
+    return std::ranges::any_of(transfers, [&](const Transfer& one) {
+      return office_.streams().has_room(stream_to(one.to), one.next_bytes(chunk_bytes));
+    });
+  });
 }
 
 // The waits are no work of this member's.
-void Mailbox::send_throttled_chunks(Step step, std::span<Transfer> transfers) {
+bool Mailbox::send_throttled_chunks(Step step, std::span<Transfer> transfers) {
+  bool sent_any = false;
   for (Transfer& transfer : transfers) {
-    if (!has_room(transfer)) continue;
-    if (transfer.rest.size() >= kLeastThrottledBytes) {
+    const size_t before = transfer.rest.size();
+    sent_any |= send_chunks(step, {&transfer, 1}, kThrottledChunkBytes);
+    if (const size_t bytes = before - transfer.rest.size(); bytes >= kLeastThrottledBytes) {
       const Time began = env_.now();
-      office_.rpc().throttle().take(std::min(transfer.rest.size(), kThrottledChunkBytes));
+      office_.rpc().throttle().take(bytes);
       resumed_at_ += env_.now() - began;
     }
-    send_chunks(step, {&transfer, 1}, kThrottledChunkBytes);
   }
+  return sent_any;
 }
 
-void Mailbox::send_chunks(Step step, std::span<Transfer> transfers, size_t chunk_bytes) {
-  std::vector<std::pair<Transfer*, Bytes>> chunks;
+// One for each transfer whose stream has room. Returns whether any had.
+bool Mailbox::send_chunks(Step step, std::span<Transfer> transfers, size_t chunk_bytes) {
+  struct Draft {
+    Transfer* transfer;
+    Streams::Slot slot;
+    Bytes message;
+    Bytes copy;
+  };
+  throw_if_ended();
+  Streams& streams = office_.streams();
+  std::vector<Draft> drafts;
+  drafts.reserve(transfers.size());
   for (Transfer& transfer : transfers) {
-    if (has_room(transfer)) chunks.emplace_back(&transfer, Bytes());
+    if (const auto slot = streams.reserve(stream_to(transfer.to), transfer.next_bytes(chunk_bytes)))
+      drafts.push_back({&transfer, *slot});
   }
+  if (drafts.empty()) return false;
   env_.unlocked([&] {
-    for (auto& [transfer, message] : chunks) {
-      const BytesView piece = transfer->rest.substr(0, chunk_bytes);
+    for (auto& [transfer, slot, message, copy] : drafts) {
+      const BytesView piece = transfer->rest.substr(0, slot.bytes);
       transfer->rest.remove_prefix(piece.size());
-      message = pack(Chunk{team_, step, transfer->chunks++, transfer->rest.empty()}, piece);
+      copy = message =
+          pack(Chunk{slot.stamp, team_, step, transfer->chunks++, transfer->rest.empty()}, piece);
     }
   });
-  throw_if_ended();
-  Router& router = office_.rpc().router();
-  for (auto& [transfer, message] : chunks) {
-    if (transfer->chunks == 1 && transfer->done()) box_->keep_copy(step, transfer->to, message);
-    if (router.detours().helper_for(transfer->to)) box_->detoured.insert(transfer->to);
-    router.send(transfer->to, {lane_}, std::move(message));
-  }
+  for (auto& [transfer, slot, message, copy] : drafts)
+    streams.send(stream_to(transfer->to), slot.stamp, std::move(message), std::move(copy));
+  return true;
 }
 
 std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats) {
@@ -129,13 +136,7 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
     for (const size_t seat : seats) {
       if (!box_->parcels[{step, members_[seat]}].is_whole()) box_->awaited[members_[seat]] = {};
     }
-    watch(step, ping_gap(), [this] { return box_->awaited.empty(); });
-    if (step >= swept_at_ + 2 * kLongestCall) {
-      // A parcel that came twice was stored again after it was taken.
-      absl::erase_if(box_->parcels,
-                     [&](const auto& it) { return it.first.first + kLongestCall < step; });
-      swept_at_ = step;
-    }
+    watch(step, [this] { return box_->awaited.empty(); });
     for (const size_t seat : seats) {
       parcels.push_back(std::move(box_->parcels.extract({step, members_[seat]}).mapped()));
     }
@@ -149,7 +150,7 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
 }
 
 // Waits until `ready()`, and meanwhile checks on the members in `awaited`.
-void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
+void Mailbox::watch(Step step, absl::FunctionRef<bool()> ready) {
   box_->awaited_step = step;
   Time now = env_.now();
   office_.note_work(std::min(now - resumed_at_, kLongestWork), is_apart_);
@@ -159,7 +160,7 @@ void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
       next_ping = now + ping_gap();
       continue;
     }
-    box_->changed->wait(std::min(next_ping, now + poll));
+    box_->changed->wait(next_ping);
     const Time before = std::exchange(now, env_.now());
     waited_ += now - before;
   }
@@ -169,12 +170,23 @@ void Mailbox::watch(Step step, Duration poll, absl::FunctionRef<bool()> ready) {
 }
 
 void Mailbox::ping_awaited() {
+  Streams& streams = office_.streams();
   for (auto& [peer, wait] : box_->awaited) {
-    if (++wait.unanswered > kPingsBeforeSuspicion) {
+    const StreamId stream = stream_to(peer);
+    const uint64_t progress = streams.progress(stream);
+    if (progress != wait.progress) wait = {progress};
+    if (box_->awaited_step == kNoStep) wait.note(office_.follow_up(stream));
+    const bool is_silent = ++wait.unanswered > kPingsBeforeSuspicion;
+    if (is_silent || wait.fruitless > kSilencesForSlowChunks * kPingsBeforeSuspicion) {
       suspect_ = peer;
-      return box_->end(fmt::format("node {} is silent", peer));
+      return box_->end(is_silent ? fmt::format("node {} is silent", peer)
+                                 : fmt::format("no data gets through to or from node {}", peer));
     }
-    office_.rpc().send(peer, Ping{team_, box_->awaited_step, lane_, box_->seen.contains(peer)});
+    office_.rpc().send(peer, Ping{team_,
+                                  box_->awaited_step,
+                                  lane_,
+                                  box_->seen.contains(peer),
+                                  {streams.receipt(stream)}});
   }
 }
 

@@ -48,15 +48,16 @@ class Mailbox {
     BytesView rest;
     uint32_t chunks = 0;
 
+    size_t next_bytes(size_t chunk_bytes) const { return std::min(rest.size(), chunk_bytes); }
     bool done() const { return chunks > 0 && rest.empty(); }
   };
 
-  bool has_room(const Transfer& transfer) const;
-  void wait_for_room(const std::vector<Transfer>& transfers);
+  StreamId stream_to(NodeId peer) const { return {team_.attempt, peer, lane_}; }
+  void wait_for_room(const std::vector<Transfer>& transfers, size_t chunk_bytes);
   Step send(const std::vector<Outgoing>& parcels, bool may_throttle);
-  void send_chunks(Step step, std::span<Transfer> transfers, size_t chunk_bytes);
-  void send_throttled_chunks(Step step, std::span<Transfer> transfers);
-  void watch(Step step, Duration poll, absl::FunctionRef<bool()> ready);
+  bool send_chunks(Step step, std::span<Transfer> transfers, size_t chunk_bytes);
+  bool send_throttled_chunks(Step step, std::span<Transfer> transfers);
+  void watch(Step step, absl::FunctionRef<bool()> ready);
   void ping_awaited();
   void throw_if_ended() const;
 
@@ -69,7 +70,6 @@ class Mailbox {
   std::function<Duration()> silence_;
   const std::shared_ptr<Box> box_;
   Step next_step_ = 0;
-  Step swept_at_ = 0;
   std::optional<NodeId> suspect_;
   Duration waited_{};
   Time resumed_at_ = env_.now();

@@ -16,18 +16,21 @@ struct Header {
 
 }  // namespace
 
-Pieces::Pieces(Env& env, size_t most_bytes, Transmit transmit, QueuedBytes queued_bytes)
+Pieces::Pieces(Env& env, size_t most_bytes, Transmit transmit, QueuedBytes queued_bytes,
+               NoteDrop note_drop)
     : env_(env),
       most_bytes_(most_bytes),
       transmit_(std::move(transmit)),
-      queued_bytes_(std::move(queued_bytes)) {}
+      queued_bytes_(std::move(queued_bytes)),
+      note_drop_(std::move(note_drop)) {}
 
 void Pieces::send(Link link, Bytes message) {
   const bool is_idle = !lines_.contains(link);
   if (is_idle && message.size() <= most_bytes_) return transmit_(link, std::move(message));
   Line& line = lines_[link];
   // Like the network, it drops what a link is too far behind for.
-  if (!is_idle && line.bytes - line.messages.front().size() > kMaxMessageBytes) return;
+  if (!is_idle && line.bytes - line.messages.front().size() > kMaxMessageBytes)
+    return note_drop_(link.first, "too much is queued for it");
   line.bytes += message.size();
   line.messages.push_back(std::move(message));
   if (is_idle) env_.spawn([this, link] { drain(link); });
@@ -53,7 +56,7 @@ void Pieces::send_in_pieces(Link link, BytesView message) {
   for (Header header{env_.random()}; !header.is_last; header.offset += piece_bytes) {
     const Time deadline = env_.now() + kPatience;
     for (; queued_bytes_(link) > kPiecesAhead * kPieceBytes; env_.sleep(kPoll)) {
-      if (env_.now() > deadline) return;
+      if (env_.now() > deadline) return note_drop_(link.first, "it takes no more of a large one");
     }
     header.is_last = header.offset + piece_bytes >= message.size();
     transmit_(link,

@@ -18,9 +18,11 @@ class Pieces {
   using Link = std::pair<NodeId, Lane>;
   using Transmit = std::function<void(Link, Bytes message)>;
   using QueuedBytes = std::function<size_t(Link)>;
+  using NoteDrop = std::function<void(NodeId peer, std::string_view cause)>;
 
   // No message that it gives to `transmit` is much longer than `most_bytes`.
-  Pieces(Env& env, size_t most_bytes, Transmit transmit, QueuedBytes queued_bytes);
+  Pieces(Env& env, size_t most_bytes, Transmit transmit, QueuedBytes queued_bytes,
+         NoteDrop note_drop);
 
   void send(Link link, Bytes message);
 
@@ -50,6 +52,7 @@ class Pieces {
   const size_t most_bytes_;
   const Transmit transmit_;
   const QueuedBytes queued_bytes_;
+  const NoteDrop note_drop_;
   std::map<Link, Line> lines_;        // Each has a task that drains it,
   std::map<Link, Partial> partials_;  // and each of these has one that removes it.
 };

@@ -5,8 +5,6 @@ namespace {
 
 constexpr size_t kMostLeftTeams = 1024;
 constexpr size_t kChunkOverheadBytes = 512;
-constexpr size_t kMostCopyBytes = 256 << 10;  // Of a team.
-constexpr size_t kLargestCopyBytes = 16 << 10;
 
 }  // namespace
 
@@ -21,34 +19,33 @@ void Parcel::add(const Chunk& chunk, Payload payload) {
   while (auto next = beyond_gap.extract(chunks.size())) chunks.push_back(std::move(next.mapped()));
 }
 
+void Box::Wait::note(Delivery delivery) {
+  if (delivery == Delivery::kUnderWay) ++fruitless;
+  if (delivery == Delivery::kKeepsGettingLost) fruitless += kSilencesForSlowChunks;
+}
+
 void Box::end(std::string cause) {
   if (ended) return;
   ended = std::move(cause);
   parcels = {};
   seen = {};
-  copies = {};
   if (changed) changed->notify();
 }
 
-void Box::keep_copy(Step step, NodeId to, const Bytes& message) {
-  if (message.size() > kLargestCopyBytes) return;
-  copies.push_back({step, to, message});
-  copy_bytes += message.size() + sizeof(Copy);
-  for (; copy_bytes > kMostCopyBytes; copies.pop_front())
-    copy_bytes -= copies.front().message.size() + sizeof(Copy);
-}
-
-PostOffice::PostOffice(Rpc& rpc, size_t most_early_bytes)
-    : rpc_(rpc), most_early_bytes_(most_early_bytes) {
+PostOffice::PostOffice(Rpc& rpc, const TeamOptions& options)
+    : rpc_(rpc),
+      streams_(rpc, options.unacknowledged_bytes / 2,  // Teams use two lanes.
+               [this] {
+                 for (const auto& box : std::exchange(blocked_, {})) box->changed->notify();
+               }),
+      most_early_bytes_(options.early_bytes) {
   rpc.on_packed<Chunk>(std::bind_front(&PostOffice::store, this));
   rpc.on<Ping>(std::bind_front(&PostOffice::answer, this));
-  rpc.on<Alive>([this](NodeId from, const Alive& alive) {
-    Box* box = find(alive.team);
-    if (box == nullptr) return;
-    if (alive.joined) box->seen.insert(from);
-    if (box->awaited.contains(from)) box->awaited[from].unanswered = 0;
-  });
-  rpc.on<Finished>(std::bind_front(&PostOffice::note_finished, this));
+  rpc.on<Alive>(std::bind_front(&PostOffice::hear, this));
+}
+
+void PostOffice::wake_on_room(const std::shared_ptr<Box>& box) {
+  if (std::ranges::count(blocked_, box) == 0) blocked_.push_back(box);
 }
 
 std::shared_ptr<Box> PostOffice::join(TeamId team) {
@@ -76,6 +73,7 @@ void PostOffice::leave(TeamId team) {
 
 void PostOffice::drop_before(uint64_t attempt) {
   first_attempt_ = std::max(first_attempt_, attempt);
+  streams_.drop_before(attempt);
   while (!boxes_.empty() && boxes_.begin()->first.attempt < first_attempt_) {
     Box& box = *boxes_.begin()->second;
     early_bytes_ -= box.early_bytes;
@@ -88,7 +86,6 @@ void PostOffice::note_failure(Failure failure) {
   if (!failure_ || failure_->attempt < failure.attempt) failure_ = failure;
   if (failure_->attempt != failure.attempt) return;
   if (!failure_->suspect) failure_->suspect = failure.suspect;
-  if (!failure_->lost_from) failure_->lost_from = failure.lost_from;
 }
 
 Box* PostOffice::find(TeamId team) {
@@ -96,62 +93,56 @@ Box* PostOffice::find(TeamId team) {
   return box == boxes_.end() ? nullptr : box->second.get();
 }
 
-// A chunk that is dropped here is found out like any lost message.
-void PostOffice::store(NodeId from, const Chunk& chunk, Payload payload) {
+// A chunk that is dropped here gets no receipt, and so comes again.
+void PostOffice::store(NodeId from, Lane lane, const Chunk& chunk, Payload payload) {
   if (chunk.team.attempt < first_attempt_) return;
   Box* box = find(chunk.team);
-  if (box == nullptr || !box->joined) {
-    const size_t bytes = payload.view().size() + kChunkOverheadBytes;
-    if (early_bytes_ + bytes > most_early_bytes_) return;
-    if (box == nullptr) box = (boxes_[chunk.team] = std::make_shared<Box>()).get();
-    early_bytes_ += bytes;
-    box->early_bytes += bytes;
-  }
+  const bool is_early = box == nullptr || !box->joined;
+  const size_t early_bytes = is_early ? payload.view().size() + kChunkOverheadBytes : 0;
+  if (early_bytes_ + early_bytes > most_early_bytes_)
+    return rpc_.router().note_drop(from, "too much has come from it ahead of its job");
+  if (!streams_.accept({chunk.team.attempt, from, lane}, chunk.stamp)) return;
+  if (box == nullptr) box = (boxes_[chunk.team] = std::make_shared<Box>()).get();
+  early_bytes_ += early_bytes;
+  box->early_bytes += early_bytes;
   if (box->ended) return;
   box->seen.insert(from);
 
   Parcel& parcel = box->parcels[{chunk.step, from}];
   parcel.add(chunk, std::move(payload));
-  const auto wait = box->awaited.find(from);
-  if (wait == box->awaited.end()) return;
-  wait->second = {};
   if (!parcel.is_whole() || chunk.step != box->awaited_step) return;
-  box->awaited.erase(wait);
-  if (box->awaited.empty()) box->changed->notify();
+  if (box->awaited.erase(from) > 0 && box->awaited.empty()) box->changed->notify();
+}
+
+Delivery PostOffice::follow_up(StreamId stream) {
+  if (!streams_.ask(stream)) return Delivery::kOver;
+  return streams_.keeps_losing(stream) ? Delivery::kKeepsGettingLost : Delivery::kUnderWay;
 }
 
 void PostOffice::answer(NodeId from, const Ping& ping) {
   if (size_t(ping.lane) >= kLanes) throw Error(Code::kCorrupt, "a ping names no lane");
+  const StreamId stream{ping.team.attempt, from, ping.lane};
+  streams_.take_receipt(stream, ping.receipt.value);
   const Box* box = find(ping.team);
   const bool joined = box != nullptr && box->joined;
-  rpc_.send(from, Alive{ping.team, joined});
-  const bool sent = joined && ping.step < box->sent_before;
-  // The parcel may be lost, or stuck on a lossy link that has since been given a way round. The
-  // copy travels just ahead of the word that would otherwise end the team.
-  if (sent) {
-    for (const Box::Copy& copy : box->copies) {
-      if (copy.step == ping.step && copy.to == from)
-        rpc_.router().send(from, {ping.lane}, copy.message);
-    }
-  }
-  const bool finished =
-      joined ? box->ended || sent : ping.seen_in_team || ping.team.attempt < first_attempt_;
-  if (!finished) return;
-  const bool may_overtake =
-      sent && (box->detoured.contains(from) || rpc_.router().detours().helper_for(from));
-  rpc_.router().send(from, {ping.lane},
-                     pack(Finished{ping.team, ping.step, {sent}, {may_overtake}}));
+  const bool has_sent = joined && ping.step < box->sent_before;
+  const bool has_left =
+      joined ? box->ended.has_value() : ping.seen_in_team || ping.team.attempt < first_attempt_;
+  Delivery delivery = joined && (has_sent || !has_left) ? follow_up(stream) : Delivery::kOver;
+  if (delivery == Delivery::kOver && !has_sent && !has_left) delivery = Delivery::kNotSent;
+  rpc_.send(from, Alive{ping.team, joined, {ping.step}, {delivery}});
 }
 
-void PostOffice::note_finished(NodeId from, const Finished& finished) {
-  Box* box = find(finished.team);
-  if (box == nullptr || box->ended || box->awaited_step != finished.step) return;
+void PostOffice::hear(NodeId from, const Alive& alive) {
+  Box* box = find(alive.team);
+  if (box == nullptr || box->ended) return;
+  if (alive.joined) box->seen.insert(from);
   const auto wait = box->awaited.find(from);
   if (wait == box->awaited.end()) return;
-  if (!finished.sent.value) return box->end(fmt::format("node {} gave up", from));
-  if (finished.may_overtake.value && ++wait->second.overtaken <= kPingsBeforeSuspicion) return;
-  note_failure({.attempt = finished.team.attempt, .lost_from = from});
-  box->end(fmt::format("a message from node {} was lost", from));
+  wait->second.unanswered = 0;
+  if (alive.step.value != box->awaited_step) return;
+  if (alive.delivery.value == Delivery::kOver) box->end(fmt::format("node {} gave up", from));
+  wait->second.note(alive.delivery.value);
 }
 
 }  // namespace tidecp::net

@@ -3,10 +3,8 @@
 // Where the messages of a node's teams arrive. Use everything here under the lock.
 //
 // A team's calls are numbered steps, and in one step a member sends another at most one parcel.
-// Nothing is acknowledged. A member that has waited a while pings the sender, which answers with
-// Alive. If the parcel has left already, the sender also puts Finished behind it on the same lane,
-// so to get Finished first proves that the parcel was lost. But detours change, and then a message
-// may overtake another. There a parcel is waited for as long as a silent member would be.
+// It goes in chunks, which streams.h delivers. A member that has waited a while pings the sender,
+// whose answer tells a slow member from one that is silent, has given up, or gets nothing through.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -14,6 +12,7 @@
 #include <deque>
 #include <map>
 
+#include "net/streams.h"
 #include "net/teams.h"
 
 namespace tidecp::net {
@@ -22,6 +21,10 @@ using Step = uint64_t;
 
 // Silence is counted in pings and not in time, so a member that was itself paused blames nobody.
 inline constexpr int kPingsBeforeSuspicion = 8;
+
+// Chunks that are not known to be lost get so many times as long, which outlasts a jammed
+// connection or a full link.
+inline constexpr int kSilencesForSlowChunks = 4;
 
 struct TeamId {
   uint64_t attempt = 0;
@@ -32,7 +35,8 @@ struct TeamId {
 
 // Packed with a piece of a parcel.
 struct Chunk {
-  static constexpr MessageKind kKind = 8;
+  static constexpr MessageKind kKind = 27;
+  Stamp stamp;
   TeamId team;
   Step step;
   uint32_t index;
@@ -45,7 +49,16 @@ struct Ping {
   TeamId team;
   Step step;
   Lane lane;
-  bool seen_in_team;  // If so, a receiver that does not know the team has restarted.
+  bool seen_in_team;              // If so, a receiver that does not know the team has restarted.
+  wire::Added<uint64_t> receipt;  // As in a Stamp.
+};
+
+// What has become of the parcel that a ping asks about.
+enum class Delivery : uint8_t {
+  kNotSent,
+  kUnderWay,  // Or other chunks are, which may hold it up.
+  kKeepsGettingLost,
+  kOver,  // It has arrived, or never will.
 };
 
 struct Alive {
@@ -53,15 +66,8 @@ struct Alive {
   static constexpr Lane kLane = Lane::kControl;
   TeamId team;
   bool joined;
-};
-
-// Its sender will send nothing more for the step. It travels on the team's lane.
-struct Finished {
-  static constexpr MessageKind kKind = 11;
-  TeamId team;
-  Step step;
-  wire::Added<bool> sent;          // It did send its parcel of that step,
-  wire::Added<bool> may_overtake;  // but perhaps by another way.
+  wire::Added<Step> step;
+  wire::Added<Delivery> delivery;
 };
 
 struct Parcel {
@@ -75,20 +81,16 @@ struct Parcel {
 
 // What one node knows of one team.
 struct Box {
-  struct Copy {
-    Step step;
-    NodeId to;
-    Bytes message;
-  };
-
   struct Wait {
-    int unanswered = 0;  // Pings.
-    int overtaken = 0;   // So often, Finished has come instead.
+    uint64_t progress = 0;  // Of the stream, at the last ping.
+    int unanswered = 0;     // Pings since it changed,
+    int fruitless = 0;      // and those of them at which chunks were under way, by weight.
+
+    void note(Delivery delivery);
   };
 
   // Drops the parcels, and wakes the member. Only the first cause is kept.
   void end(std::string cause);
-  void keep_copy(Step step, NodeId to, const Bytes& message);  // Of a small parcel, for a while.
 
   absl::flat_hash_map<std::pair<Step, NodeId>, Parcel> parcels;
   absl::flat_hash_set<NodeId> seen;
@@ -96,9 +98,6 @@ struct Box {
   bool joined = false;
   std::optional<std::string> ended;
   Step sent_before = 0;  // The member has given the network all that it sends in earlier steps.
-  std::deque<Copy> copies;
-  size_t copy_bytes = 0;
-  absl::flat_hash_set<NodeId> detoured;  // Some chunk for each of these has gone by a helper.
 
   // While the member waits: for whom.
   absl::btree_map<NodeId, Wait> awaited;
@@ -108,7 +107,7 @@ struct Box {
 
 class PostOffice {
  public:
-  PostOffice(Rpc& rpc, size_t most_early_bytes);
+  PostOffice(Rpc& rpc, const TeamOptions& options);
 
   void note_failure(Failure failure);
   const std::optional<Failure>& failure() const { return failure_; }
@@ -119,6 +118,13 @@ class PostOffice {
   Duration worked_apart() const { return worked_apart_; }
 
   Rpc& rpc() const { return rpc_; }
+  Streams& streams() { return streams_; }
+
+  // Has lost chunks of that stream sent again. It gives kOver if all have arrived.
+  Delivery follow_up(StreamId stream);
+
+  // The box's signal is notified at the next receipt that makes room in any stream.
+  void wake_on_room(const std::shared_ptr<Box>& box);
 
   // The detours are wound down when this node leaves that team.
   void tie_detours_to(TeamId team) { detours_team_ = team; }
@@ -129,11 +135,13 @@ class PostOffice {
 
  private:
   Box* find(TeamId team);
-  void store(NodeId from, const Chunk& chunk, Payload payload);
+  void store(NodeId from, Lane lane, const Chunk& chunk, Payload payload);
   void answer(NodeId from, const Ping& ping);
-  void note_finished(NodeId from, const Finished& finished);
+  void hear(NodeId from, const Alive& alive);
 
   Rpc& rpc_;
+  Streams streams_;
+  std::vector<std::shared_ptr<Box>> blocked_;
   const size_t most_early_bytes_;
   size_t early_bytes_ = 0;
   std::optional<Failure> failure_;  // Of the newest attempt that had one.

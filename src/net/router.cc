@@ -19,6 +19,8 @@ constexpr struct {
   // A receiver that has this much waiting for it is not reading. A node that spreads a message sees
   // only its own queue, so its carrier must stop.
   size_t most_queued_bytes = 64 << 20;
+
+  Duration between_logged_drops = 10s;
 } kPolicy;
 
 bool invites_answers(Manner manner) {
@@ -62,11 +64,25 @@ Router::Router(Env& env, NodeId self, const Topology& topology, Receiver receive
       detours_(env, [this](NodeId to, const Path& path,
                            Bytes knock) { send(to, path, std::move(knock)); }),
       pieces_(env, topology.most_whole_bytes, std::bind_front(&Router::transmit_whole, this),
-              std::bind_front(&Router::queued_in_network, this)),
+              std::bind_front(&Router::queued_in_network, this),
+              std::bind_front(&Router::note_drop, this)),
       timer_moved_(env.make_signal()) {
   env.network().set_receiver([this](NodeId from, Lane lane, Bytes message) {
     if (from < kMaxNodes) receive(from, {lane}, std::move(message));
   });
+  env.network().set_drop_handler([this](NodeId to, Lane lane, Drop cause) {
+    if (cause == Drop::kQueueFull) return note_drop(to, "too much is queued for it");
+    // A peer that is merely down is no news.
+    if (cause == Drop::kConnectionBroke) note_drop(to, "the connection broke");
+    on_broken_connection_(to, lane);
+  });
+}
+
+void Router::note_drop(NodeId peer, std::string_view cause) {
+  const bool is_due = drop_logged_at_ < env_.now() - kPolicy.between_logged_drops;
+  if (is_due) drop_logged_at_ = env_.now();
+  spdlog::log(is_due ? spdlog::level::info : spdlog::level::debug,
+              "dropped messages of node {}: {} ({} drops since the start)", peer, cause, ++drops_);
 }
 
 void Router::relay_through(std::vector<NodeId> ascending) {
@@ -185,7 +201,8 @@ void Router::pass_on(NodeId to, Lane lane, const Item& item) {
   const Item single{item.manner, item.from, {to}, item.bytes};
   switch (item.manner) {
     case Manner::kSpread:
-      if (queued_bytes(to, lane) > kPolicy.most_queued_bytes) return;
+      if (queued_bytes(to, lane) > kPolicy.most_queued_bytes)
+        return note_drop(to, "too much is queued for it");
       [[fallthrough]];
     case Manner::kRelayed:
       return hold({to, lane}, single, 0s);

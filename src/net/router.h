@@ -52,6 +52,14 @@ class Router {
   // not count, since they say nothing of the link.
   Time last_heard(NodeId peer) const { return peer < heard_.size() ? heard_[peer] : Time(); }
 
+  // `handler` hears that what was sent to that neighbour may be lost with its connection.
+  void on_broken_connection(std::function<void(NodeId to, Lane)> handler) {
+    on_broken_connection_ = std::move(handler);
+  }
+
+  // Counts and logs that messages to or from `peer` were dropped here.
+  void note_drop(NodeId peer, std::string_view cause);
+
  private:
   struct Item;
   using Link = Pieces::Link;
@@ -77,6 +85,9 @@ class Router {
   const NodeId self_;
   const Topology topology_;
   const Receiver receiver_;
+  std::function<void(NodeId, Lane)> on_broken_connection_ = [](NodeId, Lane) {};
+  uint64_t drops_ = 0;
+  Time drop_logged_at_ = Time::min();
   Detours detours_;
   Pieces pieces_;
   std::vector<NodeId> relays_;

@@ -1,5 +1,7 @@
 #include "net/rpc.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/causes.h"
 
 namespace tidecp::net {
@@ -7,6 +9,14 @@ namespace {
 
 constexpr MessageKind kReply = 0;
 constexpr MessageKind kFailure = 1;
+
+// It comes back if the call is neither queued nor being served. Release 0.8.0 ignores it.
+struct Inquiry {
+  static constexpr MessageKind kKind = 5;
+  uint64_t call = 0;
+  uint32_t tries = 0;
+  bool is_back = false;
+};
 
 // Of each kind. This lets every node have two requests here at once.
 constexpr size_t kMostRequests = 2 * kMaxNodes;
@@ -31,6 +41,7 @@ Rpc::Rpc(Env& env, NodeId self, const Topology& topology)
       next_call_(env.random() >> 8),
       router_(env, self, topology, std::bind_front(&Rpc::receive, this)) {
   const auto finish = [this](uint64_t call, Outcome outcome) {
+    repeats_.erase(call);
     if (auto waiter = waiting_.extract(call)) waiter.mapped()(std::move(outcome));
   };
   add_handler(kReply, [finish](NodeId, Path, Payload body) {
@@ -43,6 +54,33 @@ Rpc::Rpc(Env& env, NodeId self, const Topology& topology)
     const BytesView text = body.view().substr(0, body.view().find('\0'));
     const BytesView name = body.view().substr(std::min(text.size() + 1, body.view().size()));
     finish(call, received_error(code, name, text));
+  });
+  answer_inquiries();
+}
+
+void Rpc::inquire(std::span<const uint64_t> calls) {
+  router_.together([&] {
+    for (const uint64_t call : calls) {
+      const auto found = repeats_.find(call);
+      if (found == repeats_.end()) continue;
+      const Repeat& repeat = found->second;
+      router_.send(repeat.to, repeat.path, pack(Inquiry{call, repeat.tries}));
+    }
+  });
+}
+
+void Rpc::answer_inquiries() {
+  on_routed<Inquiry>([this](NodeId from, const Path& back, Inquiry inquiry) {
+    if (!std::exchange(inquiry.is_back, true)) {
+      if (!served_.contains({from, inquiry.call})) router_.send(from, back, pack(inquiry));
+      return;
+    }
+    const auto found = repeats_.find(inquiry.call);
+    if (found == repeats_.end() || found->second.tries != inquiry.tries) return;
+    Repeat& repeat = found->second;
+    ++repeat.tries;
+    spdlog::debug("repeating a request to node {}", from);
+    router_.send(repeat.to, repeat.path, repeat.request);
   });
 }
 
@@ -61,6 +99,7 @@ void Rpc::add_service(MessageKind kind, size_t tasks, size_t at_once, RawService
         service->bytes > (overdue ? kMostBytesAtOnce : kMostBytes)) {
       return fail(incoming, Error(Code::kBusy, "node {} has too many requests", self_));
     }
+    served_.emplace(from, call);
     ++service->requests;
     service->bytes += incoming.request.view().size();
     service->queue.push_back(std::move(incoming));
@@ -105,6 +144,7 @@ void Rpc::drain(MessageKind kind, Service& service) {
     } catch (const Error& error) {
       for (const Incoming& incoming : taken) fail(incoming, error);
     }
+    for (const Incoming& incoming : taken) served_.erase({incoming.from, incoming.call});
     service.requests -= taken.size();
     service.bytes -= bytes;
   }

@@ -6,8 +6,14 @@
 // kLane`. A request also names its `Reply` type, which comes back on the same lane. One that any
 // worker may send to any node says `static constexpr bool kRelayed = true`: see
 // Router::relay_through().
+//
+// A request that does no harm if it is served twice may say `static constexpr bool kRepeatable =
+// true`. A caller whose answers have stopped then asks whether it is still being served, and sends
+// it again if not. That inquiry and its answer take the ways of the request and its reply, so they
+// overtake neither, and a slow link or server causes no repeats.
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <map>
@@ -22,6 +28,9 @@ namespace tidecp::net {
 
 template <class Request>
 concept Relayed = Request::kRelayed;
+
+template <class Request>
+concept Repeatable = Request::kRepeatable;
 
 template <class Request>
 inline constexpr Route kUsualRoute = Relayed<Request> ? Route::kByRelay : Route::kDirect;
@@ -83,13 +92,14 @@ class Rpc {
     });
   }
 
-  // For a message that is a header and then bulk bytes, which `handler(from, header, payload)` may
-  // keep without a copy. The sender makes it with pack(), and gives it to router() itself.
+  // For a message that is a header and then bulk bytes, which `handler(from, lane, header,
+  // payload)` may keep without a copy. The sender makes it with pack(), and gives it to router()
+  // itself.
   template <class Header, class Handler>
   void on_packed(Handler handler) {
-    add_handler(Header::kKind, [handler](NodeId from, Path, Payload body) mutable {
+    add_handler(Header::kKind, [handler](NodeId from, Path path, Payload body) mutable {
       const auto header = body.take<Header>();
-      handler(from, header, std::move(body));
+      handler(from, path.lane, header, std::move(body));
     });
   }
 
@@ -190,6 +200,16 @@ class Rpc {
   using RawService = std::function<void(std::span<Incoming>)>;
   using Shortcut = std::function<std::optional<Bytes>(BytesView request)>;
   struct Service;
+  struct Repeat {
+    NodeId to;
+    Path path;
+    Bytes request;
+    uint32_t tries = 0;
+  };
+
+  // The gaps between inquiries double from the first to the last.
+  static constexpr Duration kFirstInquiry = 500ms;
+  static constexpr Duration kLongestBetweenInquiries = 2s;
 
   void add_handler(MessageKind kind, RawHandler handler);
   void add_service(MessageKind kind, size_t tasks, size_t at_once, RawService run);
@@ -199,6 +219,8 @@ class Rpc {
   void fail(const Incoming& incoming, const Error& error);
   void send_back(const Incoming& incoming, MessageKind kind, BytesView body);
   void receive(NodeId from, Path path, Bytes message);
+  void inquire(std::span<const uint64_t> calls);
+  void answer_inquiries();
 
   Env& env_;
   const NodeId self_;
@@ -211,6 +233,8 @@ class Rpc {
   bool is_cut_off_ = false;
   std::set<NodeId> doubted_;
   absl::flat_hash_map<uint64_t, std::function<void(Outcome)>> waiting_;
+  absl::flat_hash_map<uint64_t, Repeat> repeats_;            // By call.
+  absl::flat_hash_set<std::pair<NodeId, uint64_t>> served_;  // Or queued. By caller and call.
 };
 
 // Several requests in flight at once. Replies that come after its destruction are dropped.
@@ -229,12 +253,15 @@ class Calls {
   explicit Calls(Rpc& rpc) : rpc_(rpc), arrived_(rpc.env().make_signal()) {}
   Calls(const Calls&) = delete;
   ~Calls() {
-    for (const uint64_t id : ids_) rpc_.waiting_.erase(id);
+    for (const uint64_t id : ids_) {
+      rpc_.waiting_.erase(id);
+      if (Repeatable<Request>) rpc_.repeats_.erase(id);
+    }
   }
 
   void add(NodeId to, const Request& request, Route route = kUsualRoute<Request>) {
     Draft draft = begin(to, route);
-    draft.writer.put(request);
+    draft.complete(request);
     send(std::move(draft));
   }
 
@@ -246,7 +273,7 @@ class Calls {
     for (const auto& [to, request] : requests) drafts.push_back(begin(to, route));
     rpc_.env().unlocked([&] {
       for (size_t i = 0; i < drafts.size(); ++i) {
-        drafts[i].writer.put(std::exchange(requests[i].second, {}));
+        drafts[i].complete(std::exchange(requests[i].second, {}));
       }
     });
     rpc_.router_.together([&] {
@@ -259,7 +286,14 @@ class Calls {
   // The next answer to arrive. Nothing at the deadline, or when none is outstanding.
   std::optional<Answer> next(Time deadline) {
     if (outstanding() == 0) return std::nullopt;
-    if (!arrived_->wait_until(deadline, [this] { return !answers_.empty(); })) return std::nullopt;
+    const auto has_answer = [this] { return !answers_.empty(); };
+    while (Repeatable<Request> && inquire_at_ < deadline &&
+           !arrived_->wait_until(inquire_at_, has_answer)) {
+      rpc_.inquire(ids_);
+      inquire_after(std::min(2 * inquiry_gap_, Rpc::kLongestBetweenInquiries));
+    }
+    if (!arrived_->wait_until(deadline, has_answer)) return std::nullopt;
+    if (Repeatable<Request>) inquire_after(Rpc::kFirstInquiry);
     Answer answer = std::move(answers_.front());
     answers_.pop_front();
     ++taken_;
@@ -278,10 +312,22 @@ class Calls {
 
  private:
   struct Draft {
+    uint64_t id;
     NodeId to;
     Path path;
-    wire::Writer writer;
+    Bytes message;
+    Bytes copy;
+
+    void complete(const Request& request) {
+      wire::Writer writer;
+      writer.put(std::pair(Request::kKind, id));
+      writer.put(request);
+      message = writer.take();
+      if (Repeatable<Request>) copy = message;
+    }
   };
+
+  void inquire_after(Duration gap) { inquire_at_ = rpc_.env().now() + (inquiry_gap_ = gap); }
 
   Draft begin(NodeId to, Route route) {
     const uint64_t id = rpc_.next_call_++;
@@ -295,18 +341,24 @@ class Calls {
       arrived_->notify();
     };
     ids_.push_back(id);
-    Draft draft{to, rpc_.router_.path_to(to, Request::kLane, route)};
-    draft.writer.put(std::pair(Request::kKind, id));
-    return draft;
+    return {id, to, rpc_.router_.path_to(to, Request::kLane, route)};
   }
 
-  void send(Draft draft) { rpc_.router_.send(draft.to, draft.path, draft.writer.take()); }
+  void send(Draft draft) {
+    if (Repeatable<Request>) {
+      rpc_.repeats_[draft.id] = {draft.to, draft.path, std::move(draft.copy)};
+      inquire_after(Rpc::kFirstInquiry);
+    }
+    rpc_.router_.send(draft.to, draft.path, std::move(draft.message));
+  }
 
   Rpc& rpc_;
   std::unique_ptr<Signal> arrived_;
   std::vector<uint64_t> ids_;
   std::deque<Answer> answers_;
   size_t taken_ = 0;
+  Duration inquiry_gap_{};
+  Time inquire_at_ = kNever;
 };
 
 template <class Request>

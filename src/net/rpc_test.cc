@@ -118,5 +118,48 @@ TEST_F(RpcTest, BytesThatDoNotDecodeAreDropped) {
   EXPECT_EQ(call({6}), Result(3U));
 }
 
+struct Count {
+  static constexpr MessageKind kKind = 16;
+  static constexpr Lane kLane = Lane::kBulk;
+  static constexpr bool kRepeatable = true;
+  using Reply = int;  // How often it has been served.
+};
+
+int times_served(Duration delay, const std::function<bool(MessageKind)>& is_lost) {
+  int served = 0;
+  int reply = 0;
+  Rpc* caller = nullptr;
+  sim::World world(1);
+  for (NodeId id = 0; id < 2; ++id) {
+    world.machine(id).start([&, id](Env& env) {
+      auto rpc = std::make_shared<Rpc>(env, id);
+      rpc->serve<Count>([&](NodeId, Count) {
+        env.sleep(3s);
+        return ++served;
+      });
+      if (id == 0) caller = rpc.get();
+      return rpc;
+    });
+  }
+  world.run_for(1ms);
+  for (const NodeId id : {0, 1}) world.fabric().delay(id, delay);
+  world.fabric().set_filter(
+      [&](NodeId, NodeId, Lane, BytesView message) { return !is_lost(message[0]); });
+  world.call(0, [&] { reply = caller->call(1, Count(), 30s); });
+  world.run_for(30s);
+  EXPECT_EQ(reply, served);
+  return served;
+}
+
+TEST(Rpc, ARepeatableRequestIsRepeatedOnlyIfItOrItsReplyWasLost) {
+  for (const Duration delay : {0s, 4s}) {
+    const auto first_of = [](MessageKind lost) {
+      return [lost, seen = 0](MessageKind kind) mutable { return kind == lost && ++seen == 1; };
+    };
+    EXPECT_EQ(times_served(delay, [](MessageKind) { return false; }), 1);
+    EXPECT_EQ(times_served(delay, first_of(Count::kKind)), 1);
+    EXPECT_EQ(times_served(delay, first_of(0)), 2);
+  }
+}
 }  // namespace
 }  // namespace tidecp::net

@@ -107,7 +107,7 @@ void PeerTeam::allow_throttling() { mailbox_->allow_throttling(); }
 void PeerTeam::note_idle() { mailbox_->note_idle(); }
 
 Teams::Teams(Rpc& rpc, TeamOptions options)
-    : options_(options), office_(std::make_unique<PostOffice>(rpc, options.early_bytes)) {}
+    : options_(options), office_(std::make_unique<PostOffice>(rpc, options)) {}
 
 Teams::~Teams() = default;
 
@@ -144,5 +144,6 @@ std::optional<Failure> Teams::failure(uint64_t attempt) const {
 
 Duration Teams::worked() const { return office_->worked(); }
 Duration Teams::worked_apart() const { return office_->worked_apart(); }
+uint64_t Teams::resent_chunks() const { return office_->streams().resent_chunks(); }
 
 }  // namespace tidecp::net

@@ -14,12 +14,13 @@ struct TeamOptions {
   std::function<bool()> takes_detours = [] { return false; };
   // A bound on what is kept for teams that this node has not joined yet.
   size_t early_bytes = size_t{1} << 30;
+  // A bound on the chunks that are kept until their receipts come.
+  size_t unacknowledged_bytes = size_t{256} << 20;
 };
 
 struct Failure {
   uint64_t attempt = 0;
   std::optional<NodeId> suspect;
-  std::optional<NodeId> lost_from;  // A member that sent a parcel which never came.
 };
 
 class Mailbox;
@@ -50,7 +51,7 @@ class PeerTeam final : public Team {
   void abandon();
   bool abandoned() const;
 
-  // The member whose silence ended the team. None if a message was lost, or a member gave up.
+  // The member that ended the team by being silent or out of reach. None if a member gave up.
   std::optional<NodeId> suspect() const;
 
   // The time that calls have spent waiting for other members. The slowest member waits least.
@@ -94,6 +95,8 @@ class Teams {
   // for its start, since it may be idleness or one large task.
   Duration worked() const;
   Duration worked_apart() const;
+
+  uint64_t resent_chunks() const;
 
  private:
   const TeamOptions options_;

@@ -304,13 +304,12 @@ TEST(Teams, AParcelThatIsOvertakenOnANewWayIsWaitedFor) {
   }
 }
 
-TEST(Teams, AParcelThatIsLostOnTheOldWayStillFailsTheTeam) {
+TEST(Teams, AParcelThatIsLostOnTheOldWayTakesTheNewOne) {
   Cluster cluster(1, 4);
   cluster.world.fabric().cut(2, 1);
   const auto& outcomes = change_way_in_a_parcel(cluster, 4'000'000, 2);
-  cluster.world.run_for(5s);
-  EXPECT_TRUE(outcomes[1].failed && !outcomes[1].suspect);
-  EXPECT_EQ(cluster.nodes[1]->teams.failure(1).value().lost_from, 0);
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
 }
 
 TEST(Teams, ASlowMemberIsWaitedForAndWaitsLeast) {
@@ -324,45 +323,90 @@ TEST(Teams, ASlowMemberIsWaitedForAndWaitsLeast) {
   for (const NodeId id : cluster.members) EXPECT_EQ(outcomes[id].waited < 1s, id == 4);
 }
 
-TEST(Teams, AnyOneLostSmallChunkIsSentAgain) {
+uint64_t resent_chunks(const Cluster& cluster) {
+  uint64_t chunks = 0;
+  for (const Node* node : cluster.nodes) chunks += node->teams.resent_chunks();
+  return chunks;
+}
+
+// The sender of the last one has left the team by then.
+TEST(Teams, AnyOneLostChunkIsSentAgainAndNoOther) {
   for (const size_t most_direct : {size_t{0}, size_t{kMaxNodes}}) {
     for (int lost = 0, sent = 1; lost < sent; ++lost) {
       Cluster cluster(lost, 4, {}, {.most_direct = most_direct});
       sent = 0;
       cluster.world.fabric().set_filter([&](NodeId, NodeId, Lane, BytesView message) {
-        return message[0] != Chunk::kKind || message.size() > (16 << 10) || sent++ != lost;
+        return message[0] != Chunk::kKind || sent++ != lost;
       });
       const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
-        const Bytes large(500'000, 'b');
+        const Bytes large(3 << 20, 'b');
         EXPECT_TRUE(team.exchange({"a", large, "", "c"}).back().size() ==
                     (std::array<size_t, 4>{1, large.size(), 0, 1}[team.seat()]));
         every_call(100)(env, team);
-        env.locked([&] { env.sleep(5s); });  // A member that has left keeps no copies.
       });
-      cluster.world.run_for(10s);
+      cluster.world.run_for(2s);
       EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+      ASSERT_EQ(resent_chunks(cluster), 1);
+      sent -= lost + 1 == sent - 1 ? 1 : 0;  // The resend is no chunk of the next run.
     }
   }
 }
 
-TEST(Teams, AnyOneChunkThatNeverArrivesFailsTheTeamWithNoSuspect) {
-  for (const size_t most_direct : {size_t{0}, size_t{kMaxNodes}}) {
-    for (int lost = 0, sent = 1; lost < sent; ++lost) {
-      Cluster cluster(lost, 4, {}, {.most_direct = most_direct});
-      sent = 0;
-      std::tuple<NodeId, NodeId, Bytes> doomed;
-      cluster.world.fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
-        if (message[0] == Chunk::kKind && sent++ == lost) doomed = {from, to, Bytes(message)};
-        return std::tuple(from, to, Bytes(message)) != doomed;
-      });
-      const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
-        team.exchange({"a", Bytes(team.is_root() ? 3 << 20 : 9000, 'b'), "", "c"});
-        every_call(100)(env, team);
-      });
-      cluster.world.run_for(10s);
-      EXPECT_TRUE(std::ranges::any_of(outcomes, &Outcome::failed));
-      for (const Outcome& outcome : outcomes) EXPECT_TRUE(outcome.over && !outcome.suspect);
-    }
+// Chunks, receipts and pings are all lost, with and without a word from the network.
+TEST(Teams, EveryCallIsRightWhateverIsLost) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    sim::Random random(seed);
+    Cluster cluster(seed, 2 + random.below(12),
+                    {.unacknowledged_bytes = size_t{1} << (16 + random.below(10))},
+                    {.most_direct = seed % 2 * kMaxNodes});
+    cluster.world.fabric().conditions().break_chance = 0.05;
+    cluster.world.fabric().set_filter([&](auto...) { return !random.chance(0.05); });
+    const auto& round = cluster.start(every_call(300'000));
+    const auto& save = cluster.start(every_call(300'000), Lane::kBulk);
+    const auto& refresh = cluster.start(every_call(100), Lane::kBulk);
+    cluster.world.run_for(1min);
+    for (const auto* outcomes : {&round, &save, &refresh})
+      ASSERT_TRUE(std::ranges::all_of(*outcomes, succeeded)) << seed;
+  }
+}
+
+TEST(Teams, ABrokenConnectionIsMadeUpForWithoutAPing) {
+  Cluster cluster(1, 9, {.silence = [] { return 1h; }});
+  cluster.world.fabric().conditions().break_chance = 0.1;
+  const auto& outcomes = cluster.start(every_call(20'000));
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+  EXPECT_GT(resent_chunks(cluster), 0);
+}
+
+TEST(Teams, CongestionCausesNoResendsAndQueuesStayWithinTheWindows) {
+  constexpr size_t kMostBytes = 2 << 20;
+  Cluster cluster(1, 9, {.unacknowledged_bytes = 2 * kMostBytes});
+  cluster.world.fabric().conditions() = {.bytes_per_second = 500e3, .shares_links = true};
+  const auto& outcomes = cluster.start([](Env&, PeerTeam& team) {
+    for (const Bytes& part : team.exchange(std::vector(9, Bytes(2'000'000, 'x'))))
+      EXPECT_EQ(part.size(), 2'000'000);
+  });
+  for (int tick = 0; tick < 600; ++tick) {
+    cluster.world.run_for(100ms);
+    size_t queued = 0;
+    for (const NodeId to : cluster.members)
+      queued += cluster.world.machine(0).network().queued_bytes(to, Lane::kRound);
+    ASSERT_LE(queued, kMostBytes);
+  }
+  EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+  EXPECT_EQ(resent_chunks(cluster), 0);
+}
+
+TEST(Teams, AMemberThatAnswersAndGetsNoChunkThroughIsSuspected) {
+  for (const size_t bytes : {2000, 10 << 20}) {
+    Cluster cluster(1, 2);
+    cluster.world.fabric().limit_packets(0, 1, 1400);
+    const auto& outcomes =
+        cluster.start([&](Env&, PeerTeam& team) { team.broadcast(Bytes(bytes, 'x')); });
+    cluster.world.run_for(15s);
+    EXPECT_TRUE(outcomes[0].over && outcomes[1].failed);
+    EXPECT_TRUE(outcomes[0].suspect == 1 || outcomes[1].suspect == 0);
   }
 }
 
@@ -467,8 +511,10 @@ TEST(Teams, MessagesForATeamNotYetJoinedAreKeptUpToABound) {
     broadcast(0, job, 8000);
     EXPECT_NO_THROW(broadcast(1, job, 0));
   }
+  EXPECT_EQ(resent_chunks(cluster), 0);
   broadcast(0, 3, 12'000);
-  EXPECT_THROW(broadcast(1, 3, 0), Error);
+  EXPECT_NO_THROW(broadcast(1, 3, 0));
+  EXPECT_EQ(resent_chunks(cluster), 1);
 }
 
 }  // namespace

@@ -16,6 +16,12 @@ Options within_memory_limit(Options options) {
   return options;
 }
 
+size_t unacknowledged_bytes(const Options& options) {
+  const size_t most = net::TeamOptions().unacknowledged_bytes;
+  if (options.memory_limit_bytes == 0) return most;
+  return std::min<size_t>(most, options.memory.unacknowledged_share * options.memory_limit_bytes);
+}
+
 }  // namespace
 
 Node::Node(Env& env, Options options)
@@ -27,7 +33,8 @@ Node::Node(Env& env, Options options)
                     .takes_detours =
                         [this] {
                           return options_.topology.is_wide(ledger_.state().roster.members.size());
-                        }}),
+                        },
+                    .unacknowledged_bytes = unacknowledged_bytes(options_)}),
       ledger_(rpc_, options_.control),
       log_(rpc_, boot_, options_.log),
       writer_(rpc_, ledger_, log_),

@@ -206,12 +206,10 @@ void Presence::report_forever() {
   }
 }
 
-// Release 0.7.0 knows no pulses. Of its nodes, only the kernels tell who is silent.
 void Presence::watch_neighbours() {
   const ledger::Roster& roster = site_.ledger.state().roster;
   std::vector<NodeId> members;
-  if (roster.protocol() >= kLevel8)
-    std::ranges::copy(std::views::keys(roster.members), std::back_inserter(members));
+  std::ranges::copy(std::views::keys(roster.members), std::back_inserter(members));
   std::vector<NodeId> silent = health::neighbours_of(options_.self, members);
   env_.network().exchange_pulses(silent);
   std::erase_if(silent, [this](NodeId peer) { return !health::is_silent(peer, env_.network()); });
@@ -306,7 +304,6 @@ leader::Report Presence::compose_report() {
       .failure = {worker_.failure()},
       .delay = {prober_.delay()},
       .storing_for = {std::max(site_.log.storing_for(), env_.disk().reading_for())},
-      .lost_from = {site_.teams.failure(stuck.attempt).value_or(net::Failure()).lost_from},
       .disk_is_spent = {disk_is_spent},
       .disk_room_bytes = {disk_room_bytes},
       .history_bins = {settings.bins_in(options_.history_seconds)},

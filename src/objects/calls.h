@@ -13,7 +13,8 @@ using IsAway = std::function<bool(NodeId)>;
 // How often a wait looks at whether it is still of use.
 inline constexpr Duration kGlance = 100ms;
 
-// How long a node may take over one request, when so many others may have sent it one too.
+// How long no answer at all may come, when so many nodes may each have sent all the others a
+// request.
 constexpr Duration patience_among(size_t nodes) { return 15s + nodes * 50ms; }
 
 struct Failures {
@@ -41,12 +42,13 @@ std::map<NodeId, typename Request::Reply> call_all(net::Rpc& rpc, const IsAway& 
     calls.add_all({std::move_iterator(requests.end() - 1), std::move_iterator(requests.end())});
   }
   calls.add_all(std::move(requests));
-  const Time deadline = env.now() + patience;
+  Time deadline = env.now() + patience;
   std::map<NodeId, typename Request::Reply> replies;
   while (calls.outstanding() > 0) {
     auto answer = calls.next(env.now() + kGlance);
     if (!answer && (env.now() > deadline || std::ranges::all_of(awaited.list(), is_away))) break;
     if (!answer) continue;
+    deadline = env.now() + patience;
     awaited.erase(answer->from);
     if (answer->reply) {
       replies[answer->from] = *std::move(answer->reply);

@@ -63,10 +63,11 @@ Bytes Coder::pull(std::span<const Source> sources, const IsAway& is_away) {
   net::Calls<Source> calls(rpc_);
   for (const Source& source : sources) calls.add(source.node, source);
   std::vector<Bytes> parts(sources.size());
-  const Time deadline = env_.now() + patience_among(sources.size());
+  Time deadline = env_.now() + patience_among(sources.size());
   while (calls.outstanding() > 0) {
     if (auto answer = calls.next(env_.now() + kGlance)) {
       if (answer->error) throw Error(*answer->error);
+      deadline = env_.now() + patience_among(sources.size());
       parts[answer->call] = *std::move(answer->reply);
     } else if (env_.now() > deadline || std::ranges::any_of(sources, is_away, &Source::node)) {
       throw Error(Code::kUnavailable, "a node did not send its part of an object");

@@ -119,6 +119,7 @@ void Dealer::deal_to(NodeId coder) {
 void Dealer::take(net::Calls<CodeSpan>::Answer answer) {
   const auto found = dealt_.extract(answer.call);
   if (!found) return;
+  answered_at_ = env_.now();
   const auto [job, coder, at] = found.mapped();
   if (answer.error) {
     job->error = std::move(answer.error);
@@ -130,12 +131,14 @@ void Dealer::take(net::Calls<CodeSpan>::Answer answer) {
       env_.now() + std::min(kLongestRest, from_seconds(rest * to_seconds(env_.now() - at))), coder);
 }
 
-// A coder may wait in a queue, then for its sources, and then for its targets.
+// A coder may wait in a queue, then for its sources, and then for its targets. Where the
+// links are full it waits for the other coders too, so none is late while any gets on.
 void Dealer::give_up_on_silent_coders() {
   std::erase_if(dealt_, [this](const auto& call) {
     const auto [job, coder, at] = call.second;
     const bool is_silent =
-        is_away_(coder) || env_.now() > at + 4 * patience_among(targets_.nodes.size());
+        is_away_(coder) ||
+        env_.now() > std::max(at, answered_at_) + 4 * patience_among(targets_.nodes.size());
     if (is_silent) job->error = Error(Code::kUnavailable, "node {} did not code its part", coder);
     return is_silent;
   });

@@ -82,6 +82,7 @@ class Dealer {
   std::multimap<Time, NodeId> turns_;  // When each coder may next be dealt a span.
   net::Calls<CodeSpan> calls_;
   size_t calls_made_ = 0;
+  Time answered_at_ = Time::min();
   std::map<size_t, Dealt> dealt_;  // By call, until it is answered or given up.
 };
 

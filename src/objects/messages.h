@@ -9,6 +9,7 @@ struct Get {
   static constexpr net::MessageKind kKind = 35;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   using Reply = std::vector<std::optional<Bytes>>;
 
   std::vector<Slice> fragments;
@@ -19,6 +20,7 @@ struct Decode {
   static constexpr net::MessageKind kKind = 43;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   using Reply = Bytes;  // The ranges, end to end.
 
   Receipt receipt;
@@ -33,6 +35,7 @@ struct Check {
   static constexpr net::MessageKind kKind = 36;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   using Reply = std::vector<uint32_t>;
 
   Fragment fragment;
@@ -44,6 +47,7 @@ struct Put {
   static constexpr net::MessageKind kKind = 37;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   using Reply = bool;
 
   Fragment fragment;
@@ -56,6 +60,7 @@ struct Finish {
   static constexpr net::MessageKind kKind = 38;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   using Reply = std::vector<ObjectId>;
 
   BootId boot = 0;
@@ -67,6 +72,7 @@ struct Source {
   static constexpr net::MessageKind kKind = 39;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   using Reply = Bytes;
 
   NodeId node = 0;
@@ -80,6 +86,7 @@ struct CodeSpan {
   static constexpr net::MessageKind kKind = 40;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   using Reply = Failures;
 
   Receipt receipt;  // Its holders are the targets.
@@ -94,6 +101,7 @@ struct AskUse {
   static constexpr net::MessageKind kKind = 41;
   static constexpr Lane kLane = Lane::kBulk;
   static constexpr bool kRelayed = true;
+  static constexpr bool kRepeatable = true;
   struct Reply {
     std::vector<ObjectId> open;  // Of those that were asked about.
     Era oldest_era = 0;          // Of any write that it is making, or may yet make.

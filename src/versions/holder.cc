@@ -166,7 +166,12 @@ bool Holder::deliver(const StagePiece& piece, NodeId backup, absl::FunctionRef<b
   net::Calls<StagePiece> calls(rpc_);
   calls.add(backup, piece);
   Time sent = env_.now();
-  for (Time heard = sent; !abandoned() && env_.now() < heard + kSilence;) {
+  // A backup that is heard otherwise gets longer, since its link may only be full or jammed.
+  const auto is_worth_waiting = [&](Time answered) {
+    const bool is_there = env_.now() < rpc_.last_heard(backup) + kSilence;
+    return env_.now() < answered + (is_there ? 3 : 1) * kSilence;
+  };
+  for (Time heard = sent; !abandoned() && is_worth_waiting(heard);) {
     if (const auto answer = calls.next(env_.now() + kPoll)) {
       if (answer->reply) return true;
       if (answer->error->code() != Code::kBusy || calls.outstanding() == 0) return false;

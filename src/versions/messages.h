@@ -49,6 +49,7 @@ struct ReadRows {
 struct ReadPage {
   static constexpr net::MessageKind kKind = 50;
   static constexpr Lane kLane = Lane::kBulk;
+  static constexpr bool kRepeatable = true;
   static constexpr size_t kMaxRows = 1 << 16;
   struct Reply {
     uint64_t rows_in_all = 0;  // Counted for the first page only.
@@ -64,6 +65,7 @@ struct ReadPage {
 struct ReadRange {
   static constexpr net::MessageKind kKind = 51;
   static constexpr Lane kLane = Lane::kBulk;
+  static constexpr bool kRepeatable = true;
   static constexpr bool kRelayed = true;
   struct Reply {
     Bytes rows;

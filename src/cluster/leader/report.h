@@ -51,7 +51,7 @@ struct Report {
   wire::Added<std::string> failure;              // See engine::Worker::failure().
   wire::Added<Duration> delay;                   // See health::Prober::delay().
   wire::Added<Duration> storing_for;             // See Store::storing_for(), Disk::reading_for().
-  wire::Added<std::optional<NodeId>> lost_from;  // In `stuck_in`. See net::Failure.
+  wire::Added<std::optional<NodeId>> lost_from;  // Only earlier releases set this.
   wire::Added<Footprint> footprint;
   wire::Added<bool> disk_is_spent;  // See fragments::Shelf::has_room_to_rewrite().
   wire::Added<std::optional<uint64_t>> disk_room_bytes;  // See fragments::Shelf::room_bytes().

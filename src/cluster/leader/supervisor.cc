@@ -311,8 +311,7 @@ void Supervisor::weigh_failure() {
   const bool fruitless = !is_fruitful(state_);
   std::vector<std::pair<NodeId, NodeId>> accusations;
   for (const auto& [node, report] : reports_) {
-    // Any link may lose a message now and then, which is borne with while attempts publish.
-    const auto suspect = report.suspect || !fruitless ? report.suspect : report.lost_from.value;
+    const std::optional<NodeId> suspect = report.suspect;
     if (report.stuck_in == state_.work.attempt && suspect && !roll_.is_lost(*suspect) &&
         !roll_.is_lost(node)) {
       accusations.emplace_back(node, *suspect);
@@ -426,7 +425,6 @@ std::optional<ledger::Record> Supervisor::next_refusal() const {
   if (next.text == state_.backlog.refusing) return std::nullopt;
   next.text.empty() ? spdlog::info("taking batches again")
                     : spdlog::warn("refusing batches: {}", next.text);
-  if (state_.roster.protocol() < kLevel8) return ledger::Refuse{next.text};
   return next;
 }
 

@@ -69,12 +69,8 @@ void Connection::set(int level, int option, int value) {
   setsockopt(socket_.native_handle(), level, option, &value, sizeof value);
 }
 
-void Connection::limit_unacknowledged(Duration limit) {
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit / 1ms));
-}
-
 void Connection::tune(Duration unacknowledged) {
-  limit_unacknowledged(unacknowledged);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(unacknowledged / 1ms));
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);

@@ -105,7 +105,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Sets a connected socket up for small messages, and to fail if data stays unacknowledged.
   void tune(Duration unacknowledged);
-  void limit_unacknowledged(Duration limit);
 
   awaitable<void> start_tls(std::shared_ptr<asio::ssl::context> context,
                             asio::ssl::stream_base::handshake_type role);

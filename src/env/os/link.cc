@@ -42,7 +42,14 @@ Link::Link(asio::io_context& context, const Identity& identity, NodeId peer, Lan
 bool Link::push(Bytes message) {
   const FrameHeader header = frame_header(message.size());
   const std::lock_guard lock(mutex_);
-  if (queued_bytes_ > kMostQueuedBytes) return false;
+  if (queued_bytes_ > kMostQueuedBytes) {
+    if (has_overflowed_.exchange(true)) return false;
+    asio::post(context_, [this] {
+      has_overflowed_ = false;
+      on_drop(Drop::kQueueFull);
+    });
+    return false;
+  }
   enqueue({header.data(), header.size()});
   if (message.size() < kSegmentBytes) {
     enqueue(message);
@@ -66,8 +73,8 @@ void Link::flush() {
 
 void Link::open() {
   std::unique_lock lock(mutex_);
-  if (std::exchange(pumping_, true)) return;
   opening_ = true;
+  if (std::exchange(pumping_, true)) return;
   lock.unlock();
   asio::co_spawn(context_, pump({}), asio::detached);
 }
@@ -81,23 +88,20 @@ void Link::set_address(const std::string& address) {
     if (!has_moved()) return;
     refused_at_ = Time::min();
     if (dialling_) dialling_->close();
-    if (connection_) disconnect();
+    if (!connection_) return;
+    disconnect();
+    on_drop(Drop::kConnectionBroke);
   });
-}
-
-void Link::vouch(bool vouched) {
-  if (vouched_.exchange(vouched) == vouched) return;
-  asio::post(context_, [this] { limit_silence(); });
 }
 
 void Link::take_transmissions(Transmissions& total) {
   const std::lock_guard lock(mutex_);
+  total.breaks += std::exchange(breaks_, 0);
   if (!connection_) return;
-  const auto [sent, resent, jammed] =
-      meter_.take(packet_counts_of(connection_->socket().native_handle()));
-  total.sent += sent;
-  total.resent += resent;
-  total.jammed |= jammed;
+  const Transmissions own = meter_.take(packet_counts_of(connection_->socket().native_handle()));
+  total.sent += own.sent;
+  total.resent += own.resent;
+  total.jammed |= own.jammed;
 }
 
 std::optional<PacketCounts> Link::packet_counts() {
@@ -136,7 +140,7 @@ awaitable<void> Link::pump(Batch batch) {
     try {
       if (!batch.sealed.empty()) co_await batch.connection->write(batch.sealed);
     } catch (const std::exception&) {
-      if (batch.connection == connection_) disconnect();
+      if (batch.connection == connection_) note_break();
     }
     queued_bytes_ -= std::exchange(batch, {}).bytes;
     if (stop_if_idle()) co_return;
@@ -161,6 +165,7 @@ awaitable<void> Link::dial() {
     failure = cause_of(error);
   }
   const std::shared_ptr<Connection> connection = std::exchange(dialling_, nullptr);
+  const bool follows_break = std::exchange(follows_break_, false);
   if (has_moved()) co_return;  // The queue is whole, and waits for the next dial.
   if (failure) {
     // A peer that is merely down is no news. One that is there and will not talk is.
@@ -169,7 +174,7 @@ awaitable<void> Link::dial() {
       spdlog::log(is_there ? spdlog::level::warn : spdlog::level::debug, "cannot reach node {}: {}",
                   peer_, *failure);
     }
-    disconnect();
+    if (disconnect()) on_drop(Drop::kDialFailed);
     co_return;
   }
   backoff_ = kLeastBackoff;
@@ -178,8 +183,8 @@ awaitable<void> Link::dial() {
   {
     const std::lock_guard lock(mutex_);
     connection_ = connection;
+    breaks_ += follows_break ? 1 : 0;
   }
-  limit_silence();
   asio::co_spawn(context_, watch(connection), asio::detached);
 }
 
@@ -204,7 +209,7 @@ awaitable<void> Link::connect() {
       if (!answered) cause = error.message();
       continue;
     }
-    dialling_->tune(unacknowledged_limit(lane_, false) + grace_);
+    dialling_->tune(kUnacknowledgedLimit + grace_);
     try {
       co_await greet(*dialling_);
       dialled_.prefer(endpoint);
@@ -255,20 +260,26 @@ awaitable<void> Link::watch(std::shared_ptr<Connection> connection) {
   co_await connection->socket().async_read_some(asio::buffer(&byte, 1),
                                                 asio::redirect_error(use_awaitable, error));
   spdlog::debug("lost the connection to node {}: {}", peer_, error.message());
-  if (connection == connection_) disconnect();
+  if (connection == connection_) note_break();
 }
 
-void Link::limit_silence() {
-  if (connection_)
-    connection_->limit_unacknowledged(unacknowledged_limit(lane_, vouched_) + grace_);
+// A dial at once tells a fault of the link from the end of the peer's process.
+void Link::note_break() {
+  disconnect();
+  if (peer_ == kUnknownNode) return;
+  follows_break_ = true;
+  open();
+  on_drop(Drop::kConnectionBroke);
 }
 
-// The queue goes too, since it may begin in the middle of a frame.
-void Link::disconnect() {
+// The queue goes too, since it may begin in the middle of a frame. Returns whether it held any.
+bool Link::disconnect() {
   const std::lock_guard lock(mutex_);
+  const bool had_queue = !queue_.empty();
   for (const Bytes& segment : std::exchange(queue_, {})) queued_bytes_ -= segment.size();
   meter_ = {};
   if (connection_) std::exchange(connection_, nullptr)->close();
+  return had_queue;
 }
 
 }  // namespace tidecp::os

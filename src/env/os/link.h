@@ -39,14 +39,14 @@ class Link {
   // ends, as does a dial under way, since the machine there may no longer be the peer.
   void set_address(const std::string& address);
 
-  // See unacknowledged_limit(). It applies to data that has left already, too.
-  void vouch(bool vouched);
-
   // Adds those since the last call to `total`.
   void take_transmissions(Transmissions& total);
 
   // Nothing while there is no connection.
   std::optional<PacketCounts> packet_counts();
+
+  // It is called on the context's thread. Set it before the first message.
+  std::function<void(Drop)> on_drop = [](Drop) {};
 
  private:
   // Bytes that were sealed for a connection, and how many they were in the queue.
@@ -67,8 +67,8 @@ class Link {
   bool has_moved();
   awaitable<void> greet(Connection& connection);
   awaitable<void> watch(std::shared_ptr<Connection> connection);
-  void limit_silence();
-  void disconnect();
+  void note_break();
+  bool disconnect();
 
   asio::io_context& context_;
   const Identity& identity_;
@@ -76,7 +76,7 @@ class Link {
   const Lane lane_;
   const Duration grace_;
   const Whereabouts::LookUp look_up_;
-  std::atomic<bool> vouched_ = false;
+  std::atomic<bool> has_overflowed_ = false;  // And `on_drop` has yet to hear of it.
   std::atomic<Time> refused_at_ = Time::min();
   std::atomic<Time> told_of_original_at_ = Time::min();
 
@@ -88,12 +88,14 @@ class Link {
   bool opening_ = false;
   std::shared_ptr<Connection> connection_;  // Only the context's thread changes it.
   TransmissionMeter meter_;                 // Of that connection.
+  uint32_t breaks_ = 0;
 
   Whereabouts dialled_{"", look_up_};
   std::shared_ptr<Connection> dialling_;
   asio::steady_timer pause_;
   Duration backoff_{};
   std::string last_failure_;
+  bool follows_break_ = false;  // Of the next dial.
 };
 
 }  // namespace tidecp::os

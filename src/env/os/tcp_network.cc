@@ -9,8 +9,7 @@
 namespace tidecp::os {
 namespace {
 
-// When a large cluster dials all at once, first packets can take seconds. One lost message would
-// end the attempt, whose successor dials again.
+// When a large cluster dials all at once, first packets can take seconds.
 constexpr Duration kGracePerPeer = 10ms;
 
 // A member counts as running for this long after a message.
@@ -84,6 +83,10 @@ void TcpNetwork::set_receiver(Receiver receiver) {
                            }
                          }});
   });
+}
+
+void TcpNetwork::set_drop_handler(DropHandler handler) {
+  env_.locked([&] { drop_handler_ = std::move(handler); });
 }
 
 void TcpNetwork::set_address(NodeId peer, const std::string& address) {
@@ -253,17 +256,6 @@ std::optional<uint64_t> TcpNetwork::take_call_from_cluster() {
   return std::exchange(call_from_cluster_, std::nullopt);
 }
 
-void TcpNetwork::vouch_for(const std::vector<NodeId>& ascending) {
-  const std::lock_guard lock(mutex_);
-  for (auto& [id, peer] : peers_) {
-    const bool vouched = std::ranges::binary_search(ascending, id);
-    if (std::exchange(peer.vouched, vouched) == vouched) continue;
-    for (const auto& link : peer.links) {
-      if (link) link->vouch(vouched);
-    }
-  }
-}
-
 bool TcpNetwork::has_refused(NodeId peer, Duration within) const {
   const std::lock_guard lock(mutex_);
   const auto found = peers_.find(peer);
@@ -377,7 +369,9 @@ Link* TcpNetwork::link(NodeId to, Lane lane) {
     link = std::make_unique<Link>(contexts_[size_t(lane)], identity_, to, lane,
                                   kGracePerPeer * peers_.size());
     link->set_address(peer->second.address);
-    link->vouch(peer->second.vouched);
+    link->on_drop = [this, to, lane](Drop cause) {
+      env_.locked([&] { drop_handler_(to, lane, cause); });
+    };
   }
   return link.get();
 }

@@ -23,6 +23,7 @@ class TcpNetwork final : public Network {
   void stop();
 
   void set_receiver(Receiver receiver) override;
+  void set_drop_handler(DropHandler handler) override;
   void set_address(NodeId peer, const std::string& address) override;
   void set_badge(Badge own) override;
   void set_lineage(Lineage own) override;
@@ -35,7 +36,6 @@ class TcpNetwork final : public Network {
   void dial(NodeId to, Lane lane) override;
   void call_left_behind(const std::string& address) override;
   std::optional<uint64_t> take_call_from_cluster() override;
-  void vouch_for(const std::vector<NodeId>& ascending) override;
   bool has_refused(NodeId peer, Duration within) const override;
   bool is_deaf(NodeId peer, Duration within) const override;
   void exchange_pulses(const std::vector<NodeId>& ascending) override;
@@ -59,7 +59,6 @@ class TcpNetwork final : public Network {
     Badge heard;                  // under this badge.
     ClusterId double_of = 0;      // The resumed cluster whose node last called in its name,
     Time doubled_at;              // first at this time.
-    bool vouched = false;
     std::array<std::unique_ptr<Link>, kLanes> links;
   };
 
@@ -81,7 +80,8 @@ class TcpNetwork final : public Network {
   Identity nameless_;  // The same with no id, so that no node takes it for one of its peers.
   LaneContexts contexts_;
   Listener listener_;
-  Receiver receiver_;  // Under the node's lock.
+  Receiver receiver_;  // These two are under the node's lock.
+  DropHandler drop_handler_ = [](NodeId, Lane, Drop) {};
   std::once_flag listening_;
 
   mutable std::mutex mutex_;

@@ -325,28 +325,36 @@ TEST_F(TcpNetworkTest, APeerCanBeDialledWithNothingToSend) {
   EXPECT_EQ(Lane(preamble.lane), Lane::kBulk);
 }
 
-TEST_F(TcpNetworkTest, AConnectionsLimitFollowsTheVoucherForItsPeer) {
+TEST_F(TcpNetworkTest, ABreakIsReportedAndCountsOnlyIfThePeerIsStillThere) {
   tcp::acceptor acceptor(context_, {asio::ip::address_v4::loopback(), 0});
+  std::atomic<int> drops = 0;
   Peer sender(options(0));
   Network& network = sender.env.network();
+  network.set_drop_handler([&](NodeId, Lane, Drop) { ++drops; });
   network.set_address(1, to_address(acceptor.local_endpoint()));
-  network.vouch_for({1});
-  network.dial(1, Lane::kRound);
-  tcp::socket socket = acceptor.accept();
-  asio::write(socket, asio::buffer(frame("")));
-  const auto becomes = [&](Duration wanted) {
-    const auto holds = [&] {
-      return std::chrono::floor<std::chrono::seconds>(callers_limit(socket)) == wanted;
-    };
-    const Time deadline = sender.env.now() + kPatience;
-    while (!holds() && sender.env.now() < deadline) std::this_thread::sleep_for(1ms);
-    return holds();
+  const auto accept = [&] {
+    tcp::socket socket = acceptor.accept();
+    asio::write(socket, asio::buffer(frame("")));
+    return socket;
   };
-  EXPECT_TRUE(becomes(14s));
-  network.vouch_for({2});
-  EXPECT_TRUE(becomes(5s));
-  network.vouch_for({1, 2});
-  EXPECT_TRUE(becomes(14s));
+  const auto comes_to = [&](absl::FunctionRef<bool()> holds) {
+    for (const Time end = sender.env.now() + kPatience; sender.env.now() < end;) {
+      if (holds()) return true;
+      std::this_thread::sleep_for(1ms);
+    }
+    return false;
+  };
+  network.send(1, Lane::kRound, "first");
+  tcp::socket socket = accept();
+  ASSERT_TRUE(comes_to([&] { return network.queued_bytes(1, Lane::kRound) == 0; }));
+  EXPECT_EQ(std::chrono::floor<std::chrono::seconds>(callers_limit(socket)), kUnacknowledgedLimit);
+  socket.close();
+  socket = accept();
+  EXPECT_TRUE(comes_to([&] { return network.take_transmissions(1).breaks == 1; }));
+  acceptor.close();
+  socket.close();
+  EXPECT_TRUE(comes_to([&] { return drops == 2 && network.has_refused(1, 1h); }));
+  EXPECT_EQ(network.take_transmissions(1).breaks, 0);
 }
 
 TEST_F(TcpNetworkTest, APortThatNobodyListensAtIsNoted) {

@@ -70,10 +70,6 @@ size_t Port::queued_bytes(NodeId to, Lane lane) const {
   return link == fabric_.links_.end() ? 0 : link->second.queued_bytes;
 }
 
-Duration Port::limit_for(NodeId to, Lane lane) const {
-  return unacknowledged_limit(lane, std::ranges::binary_search(vouched_, to));
-}
-
 Transmissions Port::take_transmissions(NodeId to) {
   Transmissions total;
   for (size_t lane = 0; lane < kLanes; ++lane) {
@@ -82,6 +78,8 @@ Transmissions Port::take_transmissions(NodeId to) {
     const Transmissions taken = std::exchange(link->second.transmissions, {});
     total.sent += taken.sent;
     total.resent += taken.resent;
+    total.breaks += taken.breaks;
+    total.jammed |= fabric_.scheduler_.now() < link->second.jammed_until;
   }
   return total;
 }
@@ -109,7 +107,17 @@ void Fabric::lose_packets(NodeId one, NodeId other, double chance) {
   packet_loss_[{one, other}] = packet_loss_[{other, one}] = chance;
 }
 
+void Fabric::break_connections(NodeId one, NodeId other, double chance) {
+  break_chances_[{one, other}] = break_chances_[{other, one}] = chance;
+}
+
+void Fabric::limit_packets(NodeId one, NodeId other, size_t bytes) {
+  packet_limits_[{one, other}] = packet_limits_[{other, one}] = bytes;
+}
+
 void Fabric::heal() {
+  break_chances_.clear();
+  packet_limits_.clear();
   packet_loss_.clear();
   delays_.clear();
   for (Port& port : ports_) port.cut_to_.reset();
@@ -131,7 +139,7 @@ void Fabric::resume(NodeId node) {
 void Fabric::reset(NodeId node) {
   Port& port = this->port(node);
   port.receiver_ = nullptr;
-  port.vouched_.clear();
+  port.drop_handler_ = nullptr;
   port.pulses_.clear();
   port.refused_at_.clear();
   port.sent_ = port.received_ = {};
@@ -146,13 +154,15 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
   if (filter_ && !filter_(sender.self_, to, lane, message)) return;
   Link& link = links_[link_key(sender.self_, to, lane)];
   if (to >= kMaxNodes) return;
-  const bool is_lost = loses(sender, to, lane, link);
+  if (to != sender.self_ && link.queued_bytes > conditions_.most_queued_bytes)
+    return report_drop(scheduler_.now(), sender.self_, to, lane, Drop::kQueueFull);
+  const bool is_lost = loses(sender, to, lane, message.size(), link);
   expect_acknowledgement(sender, to, link);
   if (is_lost) return;
 
-  Time& busy_until = sender.busy_until_[size_t(lane)];
-  busy_until = std::max(busy_until, scheduler_.now()) +
-               from_seconds(message.size() / conditions_.bytes_per_second);
+  Time busy_until = carry(sender.outgoing_, lane, message.size());
+  if (conditions_.shares_links && to != sender.self_)
+    busy_until = std::max(busy_until, carry(port(to).incoming_, lane, message.size()));
   Duration flight = scheduler_.random().around(to == sender.self_ ? 20us : conditions_.latency);
   if (const auto delay = delays_.find(to); delay != delays_.end() && to != sender.self_) {
     const auto [extra, slow_lane] = delay->second;
@@ -174,10 +184,30 @@ void Fabric::send(Port& sender, NodeId to, Lane lane, Bytes message) {
                     .flight = flight,
                     .sender_resets = sender.resets_,
                     .receiver_resets = port(to).resets_,
-                    .timeouts = link.timeouts,
                     .message = std::move(message)};
   link.waiting.push_back(slot);
   launch_waiting(link);
+}
+
+// Returns when the last byte has passed. Busy lanes get equal parts of a shared link.
+Time Fabric::carry(Port::Queues& queues, Lane lane, size_t bytes) const {
+  const Time now = scheduler_.now();
+  Time& until = queues[size_t(lane)];
+  const auto is_rival = [&](const Time& other) { return &other != &until && other > now; };
+  const auto lanes = 1 + (conditions_.shares_links ? std::ranges::count_if(queues, is_rival) : 0);
+  return until = std::max(until, now) + from_seconds(lanes * bytes / conditions_.bytes_per_second);
+}
+
+// A paused node hears of it once it runs again.
+void Fabric::report_drop(Time when, NodeId from, NodeId to, Lane lane, Drop cause) {
+  Port& sender = ports_[from];
+  scheduler_.at(when, [=, this, &sender, resets = sender.resets_] {
+    if (sender.resets_ != resets || !sender.drop_handler_) return;
+    if (sender.paused_) return report_drop(scheduler_.now() + kFirstResend, from, to, lane, cause);
+    if (cause == Drop::kConnectionBroke && port(to).receiver_)
+      ++links_.at(link_key(from, to, lane)).transmissions.breaks;
+    sender.drop_handler_(to, lane, cause);
+  });
 }
 
 void Fabric::launch_waiting(Link& link) {
@@ -191,14 +221,25 @@ void Fabric::launch_waiting(Link& link) {
   link.waiting.clear();
 }
 
-bool Fabric::loses(const Port& sender, NodeId to, Lane lane, Link& link) {
+bool Fabric::loses(const Port& sender, NodeId to, Lane lane, size_t bytes, Link& link) {
   if (to == sender.self_) return false;
   Random& random = scheduler_.random();
-  if (conditions_.break_chance > 0 && random.chance(conditions_.break_chance)) {
-    link.broken_until = scheduler_.now() + random.around(conditions_.redial) + 1ns;
+  const Time now = scheduler_.now();
+  const auto own_chance = break_chances_.find({sender.self_, to});
+  const double chance =
+      own_chance == break_chances_.end() ? conditions_.break_chance : own_chance->second;
+  const auto limit = packet_limits_.find({sender.self_, to});
+  if (now >= link.broken_until && !sender.cut_to_[to]) {
+    if (limit != packet_limits_.end() && bytes > limit->second) {
+      link.broken_until = link.jammed_until = now + kUnacknowledgedLimit;
+    } else if (chance > 0 && random.chance(chance)) {
+      link.broken_until = now + random.around(conditions_.redial) + 1ns;
+    }
+    if (now < link.broken_until)
+      report_drop(link.broken_until, sender.self_, to, lane, Drop::kConnectionBroke);
   }
   ++link.transmissions.sent;
-  if (sender.cut_to_[to]) {
+  if (sender.cut_to_[to] || now < link.jammed_until) {
     ++link.transmissions.resent;
     return true;
   }
@@ -221,17 +262,15 @@ void Fabric::expect_acknowledgement(const Port& sender, NodeId to, Link& link) {
 }
 
 // A message leaves with any that is being resent. It is resent if it or its acknowledgement is
-// lost. Beyond the usual limit, that goes on only if its link is still vouched for.
+// lost.
 void Fabric::transmit(const Port& sender, NodeId to, Lane lane, double loss) {
   Link& link = links_.at(link_key(sender.self_, to, lane));
   const Time now = scheduler_.now();
   if (now < std::max(link.stalled_until, link.broken_until)) return;
   const auto lost = [&] { return scheduler_.random().chance(loss); };
-  const Duration usual_limit = unacknowledged_limit(lane, false);
-  const Duration limit = sender.limit_for(to, lane);
   bool arrived = false;
   Duration waited{};
-  for (; waited < limit; waited += waited + kFirstResend) {
+  for (; waited < kUnacknowledgedLimit; waited += waited + kFirstResend) {
     if (waited > 0s) retry_at(now + waited, sender.self_, to, lane);
     if (!lost()) {
       if (!std::exchange(arrived, true)) link.stalled_until = now + waited;
@@ -239,17 +278,8 @@ void Fabric::transmit(const Port& sender, NodeId to, Lane lane, double loss) {
     }
     ++link.transmissions.resent;
   }
-  if (waited >= limit) return break_at(now + limit, sender.self_, to, lane, loss);
-  if (waited < usual_limit) return;
-  scheduler_.at(now + usual_limit, [=, this, &sender, recoveries = link.recoveries] {
-    Link& link = links_.at(link_key(sender.self_, to, lane));
-    if (link.recoveries != recoveries || sender.limit_for(to, lane) > usual_limit) return;
-    ++link.timeouts;
-    link.stalled_until = {};
-    launch_waiting(link);
-    link.last_arrival = {};
-    break_at(scheduler_.now(), sender.self_, to, lane, loss);
-  });
+  if (waited >= kUnacknowledgedLimit)
+    break_at(now + kUnacknowledgedLimit, sender.self_, to, lane, loss);
 }
 
 void Fabric::break_at(Time when, NodeId from, NodeId to, Lane lane, double loss) {
@@ -259,6 +289,7 @@ void Fabric::break_at(Time when, NodeId from, NodeId to, Lane lane, double loss)
     when += kFailedDial;
   }
   links_.at(link_key(from, to, lane)).broken_until = when;
+  report_drop(when, from, to, lane, Drop::kConnectionBroke);
 }
 
 // The fate of a resend or a dial is drawn ahead of time, but stands only if the loss lasts until it
@@ -295,7 +326,7 @@ void Fabric::deliver(size_t slot) {
   Port& receiver = ports_[packet.to];
   const bool never_left =
       sender.resets_ != packet.sender_resets && sender.reset_at_ < packet.departure;
-  if (never_left || sender.cut_to_[packet.to] || link.timeouts != packet.timeouts) return;
+  if (never_left || sender.cut_to_[packet.to]) return;
   if (conditions_.refusals && !receiver.receiver_ && !receiver.cut_to_[packet.from]) {
     sender.refused_at_[packet.to] = scheduler_.now();
   }

@@ -20,9 +20,9 @@ class Port final : public Network {
   Port(Fabric& fabric, NodeId self) : fabric_(fabric), self_(self) {}
 
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+  void set_drop_handler(DropHandler handler) override { drop_handler_ = std::move(handler); }
   void set_address(NodeId /*peer*/, const std::string& /*address*/) override {}
   void send(NodeId to, Lane lane, Bytes message) override;
-  void vouch_for(const std::vector<NodeId>& ascending) override { vouched_ = ascending; }
   bool has_refused(NodeId peer, Duration within) const override;
   bool is_deaf(NodeId peer, Duration within) const override;
   void exchange_pulses(const std::vector<NodeId>& ascending) override;
@@ -35,23 +35,26 @@ class Port final : public Network {
  private:
   friend class Fabric;
 
+  // For each lane, when the machine's link will have carried all that it was given.
+  using Queues = std::array<Time, kLanes>;
+
   // Pulses are no packets here. Each look at one asks whether it could have come just then.
   struct Pulse {
     std::optional<Time> looked_at;  // Unset until the first has come.
     Duration gap{};
   };
 
-  Duration limit_for(NodeId to, Lane lane) const;
   bool gets_pulse_from(NodeId peer) const;
 
   Fabric& fabric_;
   const NodeId self_;
   Receiver receiver_;
+  DropHandler drop_handler_;
   std::array<uint64_t, kLanes> sent_{};
   std::array<uint64_t, kLanes> received_{};
-  std::array<Time, kLanes> busy_until_{};
+  Queues outgoing_{};
+  Queues incoming_{};
   std::bitset<kMaxNodes> cut_to_;
-  std::vector<NodeId> vouched_;
   std::map<NodeId, Pulse> pulses_;
   absl::flat_hash_map<NodeId, Time> refused_at_;
   std::deque<size_t> held_;  // Packets that arrived during a pause.
@@ -70,6 +73,10 @@ class Fabric {
     double break_chance = 0;        // That a message breaks its connection, and is lost.
     Duration redial = 20ms;         // How long a broken connection typically goes on losing.
     bool refusals = false;          // A stopped node's machine says so, and is not just silent.
+
+    // A machine then has that rate in each direction, for all its lanes and peers together.
+    bool shares_links = false;
+    size_t most_queued_bytes = size_t{256} << 20;  // Beyond these, a connection drops messages.
   };
 
   // Sees each message as it is sent, and returns false to lose it.
@@ -91,6 +98,13 @@ class Fabric {
   // messages, and loses them only once a connection has timed out. After heal(), the next resend or
   // dial that is due gets through.
   void lose_packets(NodeId one, NodeId other, double chance);
+
+  // Each message between two nodes has this chance to break its connection, until heal().
+  void break_connections(NodeId one, NodeId other, double chance);
+
+  // A larger message between two nodes jams its connection until that is given up, as where a
+  // tunnel drops full packets. It lasts until heal().
+  void limit_packets(NodeId one, NodeId other, size_t bytes);
 
   // All that is sent to that node, on one lane or on any, arrives this much later.
   void delay(NodeId to, Duration extra, std::optional<Lane> lane = std::nullopt) {
@@ -116,8 +130,8 @@ class Fabric {
     Time broken_until;
     Time stalled_until;
     std::vector<size_t> waiting;  // Packets that leave when the stall ends.
-    uint64_t timeouts = 0;        // Each loses the packets that are under way.
-    uint64_t recoveries = 0;      // Each voids the losses that were drawn ahead of time.
+    Time jammed_until;
+    uint64_t recoveries = 0;  // Each voids the losses that were drawn ahead of time.
     size_t queued_bytes = 0;
     Transmissions transmissions;
     Time acknowledged_at;      // For the last message. It may lie ahead, and then
@@ -134,7 +148,6 @@ class Fabric {
     Duration flight;
     uint64_t sender_resets;
     uint64_t receiver_resets;
-    uint64_t timeouts;
     Bytes message;
   };
 
@@ -143,7 +156,9 @@ class Fabric {
   }
 
   void send(Port& sender, NodeId to, Lane lane, Bytes message);
-  bool loses(const Port& sender, NodeId to, Lane lane, Link& link);
+  bool loses(const Port& sender, NodeId to, Lane lane, size_t bytes, Link& link);
+  Time carry(Port::Queues& queues, Lane lane, size_t bytes) const;
+  void report_drop(Time when, NodeId from, NodeId to, Lane lane, Drop cause);
   void expect_acknowledgement(const Port& sender, NodeId to, Link& link);
   void transmit(const Port& sender, NodeId to, Lane lane, double loss);
   void break_at(Time when, NodeId from, NodeId to, Lane lane, double loss);
@@ -158,6 +173,8 @@ class Fabric {
   std::deque<Port> ports_;
   absl::flat_hash_map<uint64_t, Link> links_;
   absl::flat_hash_map<std::pair<NodeId, NodeId>, double> packet_loss_;
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, double> break_chances_;
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, size_t> packet_limits_;
   absl::flat_hash_map<NodeId, std::pair<Duration, std::optional<Lane>>> delays_;
   std::vector<Packet> packets_;
   std::vector<size_t> free_packets_;

@@ -74,31 +74,33 @@ TEST_F(FabricTest, AMessageDoesNotOutliveTheBootThatItWasSentTo) {
   EXPECT_TRUE(numbers_.empty());
 }
 
-TEST_F(FabricTest, OnlyATeamsLaneThatIsStillVouchedForResendsAfterTheUsualLimit) {
-  world_.fabric().lose_packets(0, 1, 0.55);
+TEST_F(FabricTest, SendersShareTheLinkOfTheirReceiver) {
+  for (const bool shares : {false, true}) {
+    world_.fabric().conditions() = {.bytes_per_second = 1e6, .shares_links = shares};
+    for (const NodeId from : {0, 1})
+      world_.machine(from).network().send(2, Lane::kBulk, "0" + Bytes(1'000'000, ' '));
+    world_.run_for(1500ms);
+    EXPECT_EQ(std::exchange(numbers_, {}).size(), shares ? 1 : 2);
+  }
+}
+
+TEST_F(FabricTest, ASenderHearsOfWhatAFullQueueOrABreakDrops) {
   Network& network = world_.machine(0).network();
-  const auto late_arrivals = [&](Lane lane, const std::vector<NodeId>& still_vouched) {
-    size_t late = 0;
-    for (int i = 0; i < 2000; ++i) {
-      network.vouch_for({1});
-      network.send(1, lane, "0");
-      world_.run_for(2s);
-      network.vouch_for(still_vouched);
-      world_.run_for(3s);
-      numbers_.clear();
-      world_.run_for(30s);
-      late += numbers_.size();
-    }
-    return late;
-  };
-  EXPECT_GT(late_arrivals(Lane::kRound, {1}), 0);
-  EXPECT_EQ(late_arrivals(Lane::kRound, {2}), 0);
-  EXPECT_EQ(late_arrivals(Lane::kControl, {1}), 0);
+  std::vector<Drop> drops;
+  network.set_drop_handler([&](NodeId, Lane, Drop cause) { drops.push_back(cause); });
+  world_.fabric().conditions().most_queued_bytes = 1;
+  for (const char* number : {"10", "11"}) network.send(1, Lane::kBulk, number);
+  world_.run_for(1s);
+  world_.fabric().break_connections(0, 1, 1);
+  network.send(1, Lane::kBulk, "12");
+  world_.run_for(1s);
+  EXPECT_EQ(numbers_, std::vector{10});
+  EXPECT_EQ(drops, (std::vector{Drop::kQueueFull, Drop::kConnectionBroke}));
+  EXPECT_EQ(network.take_transmissions(1).breaks, 1);
 }
 
 TEST_F(FabricTest, PacketLossEndsWithTheFirstResendAfterItHeals) {
   Network& network = world_.machine(0).network();
-  network.vouch_for({1});
   for (int number = 0; number < 200; ++number) {
     world_.fabric().lose_packets(0, 1, 0.8);
     network.send(1, Lane::kRound, "-1");

@@ -276,7 +276,6 @@ void Prober::probe_forever() {
                             .padding = {padding}});
     }
     update_outlook();
-    vouch();
     rest();
   }
 }
@@ -292,18 +291,6 @@ void Prober::update_outlook() {
   outlook_.troubled =
       peers_where([this](NodeId, const Link& link) { return is_lossy(link) || is_silent(link); });
   outlook_.disputed = disputed().size();
-}
-
-// A cut link loses its voucher within 3 s, before TCP times its last resend, so its connections end
-// no later than without one. It stays without until those have ended or caught up.
-void Prober::vouch() {
-  const bool trusted = is_fully_probed() && !is_at_fault(rpc_.self());
-  for (auto& [peer, link] : links_) {
-    const bool answers = link.unanswered < kMostUnanswered || is_stalled(peer, link);
-    (link.unsound <<= 1)[0] = !trusted || !answers || is_at_fault(peer);
-  }
-  rpc_.env().network().vouch_for(
-      peers_where([](NodeId, const Link& link) { return link.unsound.none(); }));
 }
 
 // The gap varies, or it could keep step with a machine that pauses at a steady pace.
@@ -403,7 +390,7 @@ void Prober::measure_loss() {
   std::erase_if(resent_lately_, [](const auto& it) { return it.second == 0; });
   std::vector<const Link*> telling;
   for (const NodeId peer : company_.voters) {
-    const auto [sent, resent, jammed] = rpc_.env().network().take_transmissions(peer);
+    const auto [sent, resent, jammed, breaks] = rpc_.env().network().take_transmissions(peer);
     if (resent > 0) resent_lately_[peer] = kProbeWindow;
     const bool has_resent = resent * kTolerableResendOdds > sent;
     if (has_resent && !is_fully_probed() && !is_unreachable(peer) &&

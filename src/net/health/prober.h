@@ -101,7 +101,6 @@ class Prober {
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
     int catching_up = 0;                  // Rounds for which it is still reported as stalled.
     std::bitset<kProbeWindow> lossy;      // After each of the latest probes, the newest first.
-    std::bitset<kProbeWindow> unsound;    // Likewise.
     Delays round_trips;
     Outlook peers_outlook;
   };
@@ -125,7 +124,6 @@ class Prober {
   bool can_help(NodeId helper, const Link& lossy) const;
   void bypass_lossy_links();
   void update_outlook();
-  void vouch();
   void rest();
 
   net::Rpc& rpc_;

@@ -8,6 +8,7 @@
 #include "cluster/leader/pace.h"
 #include "cluster/ledger/messages.h"
 #include "consensus/messages.h"
+#include "net/post_office.h"
 #include "testing/simulation/scenario_test.h"
 #include "tools/generator/stream.h"
 
@@ -18,7 +19,7 @@ class FixedCosts : public Scenario {
  protected:
   static constexpr int kBatchesPerSecond = 150;
   static constexpr int kReadsPerSecond = 400;
-  static constexpr net::MessageKind kChunk = 8;
+  static constexpr net::MessageKind kChunk = net::Chunk::kKind;
   static constexpr net::MessageKind kProbe = 12;
 
   // Over the whole cluster.

@@ -9,11 +9,6 @@ constexpr auto kBarredForLoss = "node loses packets, so it gets no tiles for s";
 constexpr auto kDetoured = "reaching node by way of node";
 constexpr auto kSteppedDown = "stepping down, in case another leader reaches more nodes";
 
-uint64_t setting(const char* name, uint64_t otherwise) {
-  const char* wanted = std::getenv(name);
-  return wanted != nullptr ? std::stoull(wanted) : otherwise;
-}
-
 // TIDECP_EPISODES runs more episodes, and TIDECP_NODES resizes the large cluster.
 class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
  protected:

@@ -93,6 +93,12 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   if (random.chance(nodes >= 4 ? 0.5 : 0.2)) options.topology = shrunken_topology(random, nodes);
   if (random.chance(0.7)) options.engine.files = tiny_files();
   network.refusals = random.chance(0.5);
+  if (mix(seed + 17) % 3 == 0) {
+    network.shares_links = true;
+    network.bytes_per_second = 10e6;
+    network.most_queued_bytes = 256 << 10;
+    options.memory.unacknowledged_share = 1e-4;
+  }
   collectors = one_of(random, {0, 0, 2});
   zones = mix(seed + 1) % 4;
   options.row_coding.least_chain_bytes = one_of<uint64_t>(random, {0, 1 << 20});

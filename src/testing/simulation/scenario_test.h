@@ -7,6 +7,12 @@
 
 namespace tidecp::simulation {
 
+// A number from the environment.
+inline uint64_t setting(const char* name, uint64_t otherwise) {
+  const char* wanted = std::getenv(name);
+  return wanted != nullptr ? std::stoull(wanted) : otherwise;
+}
+
 // A scripted story on a quiet cluster. It ends with all the checks of a random trial.
 class Scenario : public testing::Test {
  protected:
