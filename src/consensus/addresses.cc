@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/bytes.h"
+#include "env/discard.h"
 
 namespace tidecp::consensus {
 namespace {
@@ -119,7 +120,7 @@ void Addresses::save() {
   const std::string note = fmt::format("{}{}", note_, *spent_at_);
   try {
     for (const std::string& name : disk_.list()) {
-      if (name.starts_with(kNotePrefix)) disk_.remove(name);
+      if (name.starts_with(kNotePrefix)) discard(disk_, name);
     }
     disk_.open(note);
     disk_.sync_names();

@@ -235,7 +235,7 @@ std::vector<std::optional<NodeId>> Relay::choose_relays(const Leader& leader,
     if (id == rpc_.self() || now < direct_until_[id]) continue;
     if (now > rpc_.last_heard(id) + timing.timeout) continue;
     std::optional<NodeId>& relay = by_row[grid.row_of(seat)];
-    if (!relay) relay = id;
+    if (!relay && rpc_.router().may_carry(id)) relay = id;
     relays[id] = relay;
   }
   return relays;

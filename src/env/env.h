@@ -220,8 +220,8 @@ class Disk {
   virtual uint64_t used_bytes()
       const = 0;  // As the quota counts them. It never waits for the disk.
 
-  // How long the oldest read that is under way has waited for the device. It never waits itself.
-  virtual Duration reading_for() const { return {}; }
+  // How long the oldest call that is under way has waited for the device. It never waits itself.
+  virtual Duration waiting_for() const { return {}; }
 
   // Whether the files were copied or restored since seal(). This can prove that they were, but
   // never that they are current: a disk may also go back below the file system. Each seal() makes a

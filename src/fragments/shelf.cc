@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <regex>
+#include <set>
 #include <utility>
 
 #include "base/bytes.h"
+#include "env/discard.h"
 
 namespace tidecp::fragments {
 namespace {
@@ -261,22 +263,22 @@ void Shelf::drop_if(absl::FunctionRef<bool(ObjectId, Era)> is_dead) {
 }
 
 void Shelf::delete_unused_volumes() {
-  const auto is_unused = [](const auto& volume) {
-    return volume.use_count() == 1 && !volume->has_unread;
+  std::set<const Volume*> stuck;
+  const auto is_unused = [&](const auto& volume) {
+    return volume.use_count() == 1 && !volume->has_unread && !stuck.contains(volume.get());
   };
-  try {
-    for (;;) {
-      const auto unused = std::ranges::find_if(volumes_, is_unused);
-      if (unused == volumes_.end()) return;
-      Volume* const volume = unused->get();
-      volume->file.reset();
-      volume->indexed_bytes = 0;  // This ends its scrub.
-      env_.disk().remove(volume->name);
-      used_bytes_ -= volume->bytes;
-      std::erase_if(volumes_, [&](const auto& each) { return each.get() == volume; });
+  for (;;) {
+    const auto unused = std::ranges::find_if(volumes_, is_unused);
+    if (unused == volumes_.end()) return;
+    Volume* const volume = unused->get();
+    volume->file.reset();
+    volume->indexed_bytes = 0;  // This ends its scrub.
+    if (!discard(env_.disk(), volume->name)) {
+      stuck.insert(volume);
+      continue;
     }
-  } catch (const Error& error) {
-    spdlog::warn("cannot delete a log file: {}", error.what());
+    used_bytes_ -= volume->bytes;
+    std::erase_if(volumes_, [&](const auto& each) { return each.get() == volume; });
   }
 }
 

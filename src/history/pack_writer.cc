@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
+#include "env/discard.h"
 #include "sealed/search.h"
 #include "sealed/verify.h"
 
@@ -70,13 +71,7 @@ void PackWriter::write(tensor::Times times, const std::vector<KeptModel>& models
   } catch (const Error& error) {
     failure = error;
   }
-  for (const std::string& name : draft.names) {
-    try {
-      env_.disk().remove(name);
-    } catch (const Error& error) {
-      spdlog::warn("a draft stays until the next start: {}", error.what());
-    }
-  }
+  for (const std::string& name : draft.names) discard(env_.disk(), name);
   if (failure) throw Error(*failure);
 }
 
@@ -221,7 +216,7 @@ void PackWriter::all_or_none(absl::FunctionRef<void()> step) {
 void PackWriter::clean(Disk& disk) {
   for (const std::string& name : disk.list()) {
     if (name.starts_with(kDraftPrefix) && name.size() == kDraftPrefix.size() + kDraftDigits) {
-      disk.remove(name);
+      discard(disk, name);
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "base/causes.h"
 #include "cluster/ledger/messages.h"
 #include "cluster/ledger/refusals.h"
+#include "fragments/writer.h"
 #include "intake/stripe_format.h"
 
 namespace tidecp::intake {
@@ -25,6 +26,20 @@ constexpr Duration kLongestYield = 15s;
 constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 
 constexpr ErrorKind kSlowToStore{Code::kBusy, "slow_to_store"};
+
+// A writer whose links are cut waits for none of those peers, if it has a majority without them.
+fragments::Targets within_reach(const fragments::Targets& usual, const net::Rpc& rpc) {
+  fragments::Targets targets = usual;
+  fragments::NodeSet reached;
+  bool misses_any = false;
+  for (fragments::Target& target : targets.nodes) {
+    const bool is_missed = target.up && rpc.is_unreachable(target.node);
+    misses_any |= is_missed;
+    target.up = (target.up && !is_missed) || target.node == rpc.self();
+    if (target.up) reached.insert(target.node);
+  }
+  return misses_any && is_majority(reached, targets) ? targets : usual;
+}
 
 }  // namespace
 
@@ -245,13 +260,14 @@ fragments::Receipt StripeWriter::write(const Bytes& bytes, fragments::Patience p
   const Time began = env_.now();
   fragments::Targets wider;
   try {
-    return write_to(ledger_.targets());
+    return write_to(within_reach(ledger_.targets(), rpc_));
   } catch (const Error& error) {
     // The workers may be a bare majority with one slow disk, while others stand idle.
     wider = ledger_.targets();
     bool widened = false;
     for (fragments::Target& target : wider.nodes) {
-      if (!target.up && rpc_.last_heard(target.node) > began) widened = target.up = true;
+      const bool is_there = target.node == rpc_.self() || rpc_.last_heard(target.node) > began;
+      if (!target.up && is_there) widened = target.up = true;
     }
     if (!widened || error.code() != Code::kUnavailable) throw;
   }

@@ -8,6 +8,7 @@ namespace tidecp::net {
 namespace {
 
 constexpr int kKnocksInAPatience = 8;
+constexpr size_t kHelpersForDoubt = 8;
 
 // A dial that fails drops its knock, and the whole team waits for the last link. So the last few
 // peers get a knock this often.
@@ -18,6 +19,7 @@ constexpr Duration kKnockGapForFew = 300ms;
 struct Knock {
   uint64_t resets;  // Of the node that knocks.
   bool is_echo = false;
+  wire::Added<Bytes> padding;  // If it goes directly. A helper uses only links that have passed it.
 
   Bytes message() const { return wire::encode(std::pair(Detours::kKnock, *this)); }
 };
@@ -33,7 +35,7 @@ std::optional<NodeId> Detours::helper_for(NodeId to) const {
 
 std::optional<NodeId> Detours::use_helper_for(NodeId to) {
   const std::optional<NodeId> helper = helper_for(to);
-  if (helper && !bypasses_.contains(to) && !std::exchange(peers_.at(to).used, true)) {
+  if (helper && !bypasses_.contains(to) && !std::exchange(peers_.at(to).logged, true)) {
     spdlog::info("reaching node {} by way of node {}", to, *helper);
   }
   return helper;
@@ -49,21 +51,23 @@ void Detours::hear(NodeId from, const Path& back, BytesView body) {
   const auto knock = wire::decode_message<Knock>(body);
   if (!knock.is_echo) {
     return send_(from, {back.lane, back.carrier, Manner::kKnocking},
-                 Knock{knock.resets, true}.message());
+                 Knock{knock.resets, true, knock.padding}.message());
   }
   const auto known = peers_.find(from);
   if (knock.resets != resets_ || known == peers_.end()) return;
   Peer& peer = known->second;
   const bool direct = !back.carrier;
-  if (peer.found && (peer.is_direct() || peer.used || !direct)) return;
+  if (peer.found && !direct && peer.doubts <= 1) return;
+  if (direct && !peer.is_direct() && peer.doubts == 0) connected_at_ = env_.now();
+  if (std::exchange(peer.helper, back.carrier) != back.carrier) peer.logged = false;
   peer.found = true;
-  peer.helper = back.carrier;
-  if (direct) connected_at_ = env_.now();
+  peer.doubts = 0;
   changed_->notify();
 }
 
 void Detours::knock(NodeId to, Lane lane, std::optional<NodeId> helper) {
-  send_(to, {lane, helper, Manner::kKnocking}, Knock{resets_}.message());
+  send_(to, {lane, helper, Manner::kKnocking},
+        Knock{resets_, false, {Bytes(pads_ && !helper ? kFullPacketBytes : 0, '\0')}}.message());
 }
 
 void Detours::knock_by_helpers(std::span<const Way> silent) {
@@ -102,6 +106,21 @@ void Detours::find(std::span<const Way> ways) {
     if (is_round && overdue >= *patience_ / 5) knock_by_helpers(silent);
     if (is_round) round_due = env_.now() + *patience_ / kKnocksInAPatience;
     changed_->wait_until(std::min(round_due, env_.now() + kKnockGapForFew), over);
+  }
+}
+
+void Detours::search_again(NodeId to) {
+  const auto known = peers_.find(to);
+  if (known == peers_.end() || !known->second.found || bypasses_.contains(to) ||
+      env_.now() >= helped_until_)
+    return;
+  if (env_.now() < known->second.next_search) return;
+  known->second.next_search = env_.now() + patience_.value_or(0s) / kKnocksInAPatience;
+  knock(to, known->second.lane, std::nullopt);
+  if (++known->second.doubts == 1) return;  // It may only be late.
+  for (size_t tries = 0; tries < std::min(kHelpersForDoubt, peers_.size()); ++tries) {
+    const auto& [helper, peer] = *std::next(peers_.begin(), env_.random() % peers_.size());
+    if (peer.is_direct() && peer.doubts == 0) knock(to, peer.lane, helper);
   }
 }
 

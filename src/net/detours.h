@@ -21,13 +21,16 @@ class Detours {
 
   Detours(Env& env, Send send) : env_(env), send_(std::move(send)), changed_(env.make_signal()) {}
 
-  // Nothing if the peer is reached directly. Once a helper is used, it stays.
+  // Nothing if the peer is reached directly.
   std::optional<NodeId> helper_for(NodeId to) const;
   std::optional<NodeId> use_helper_for(NodeId to);
 
   // By peer, the helpers round links that lose packets. They outlast a reset. A change reorders
   // messages, which teams allow for.
   void bypass(absl::btree_map<NodeId, NodeId> helpers) { bypasses_ = std::move(helpers); }
+
+  // Whether a link must pass a full packet to count as a way. That would add to any congestion.
+  void knock_with_full_packets(bool is_due) { pads_ = is_due; }
 
   // A lane on which the peer has answered directly. A helper passes knocks on only over such
   // connections, so that a search adds no dials.
@@ -49,6 +52,10 @@ class Detours {
   // reset.
   void find(std::span<const Way> ways);
 
+  // The way to a peer that find() had found may have failed since. It knocks once more, directly
+  // and by a few helpers, and takes whichever answers. It never waits, and limits its own pace.
+  void search_again(NodeId to);
+
   // The peers that find() gave up on, and that still have no way.
   std::vector<NodeId> missing() const;
 
@@ -57,7 +64,9 @@ class Detours {
     Lane lane;  // Of the knocks.
     bool found = false;
     std::optional<NodeId> helper;
-    bool used = false;  // From then on, a change of way would reorder messages.
+    bool logged = false;
+    int doubts = 0;  // Searches since its last echo.
+    Time next_search = Time::min();
     bool given_up = false;
 
     bool is_direct() const { return found && !helper; }
@@ -72,6 +81,7 @@ class Detours {
   absl::btree_map<NodeId, Peer> peers_;
   absl::btree_map<NodeId, NodeId> bypasses_;
   std::optional<Duration> patience_;
+  bool pads_ = false;
   uint64_t resets_ = 0;
   Time helped_until_ = kNever;
   Time connected_at_;  // When a peer last answered directly.

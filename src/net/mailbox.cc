@@ -182,6 +182,8 @@ void Mailbox::ping_awaited() {
       return box_->end(is_silent ? fmt::format("node {} is silent", peer)
                                  : fmt::format("no data gets through to or from node {}", peer));
     }
+    if (wait.unanswered > 1 || wait.fruitless > kPingsBeforeSuspicion)
+      office_.rpc().router().detours().search_again(peer);
     office_.rpc().send(peer, Ping{team_,
                                   box_->awaited_step,
                                   lane_,

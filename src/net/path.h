@@ -10,6 +10,9 @@ namespace tidecp::net {
 // 8, control 16, log 32, versions 48, node 64.
 using MessageKind = uint32_t;
 
+// A link may pass small packets and no full ones. So much fills a packet, even a jumbo frame.
+inline constexpr size_t kFullPacketBytes = 9'216;
+
 // For an id inside a message. Throws kCorrupt if no node can have it.
 inline NodeId checked_id(NodeId node) {
   if (node >= kMaxNodes) throw Error(Code::kCorrupt, "there is no node {}", node);

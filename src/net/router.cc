@@ -91,6 +91,10 @@ void Router::relay_through(std::vector<NodeId> ascending) {
   check(!is_off_grid(self_), "a node is on its own grid");
 }
 
+bool Router::may_carry(NodeId node) const {
+  return trusted_.empty() || std::ranges::binary_search(trusted_, node);
+}
+
 bool Router::is_off_grid(NodeId peer) const {
   return !relays_.empty() && !std::ranges::binary_search(relays_, peer);
 }
@@ -187,6 +191,9 @@ void Router::unload(NodeId neighbour, const Path& back, BytesView freight) {
     for (const NodeId to : item.to) {
       if (to == self_) {
         if (item.manner != Manner::kGathered) heard_[item.from] = env_.now();
+        // Its sender has given up on the link, which this end may not have noticed.
+        if (item.manner == Manner::kDetoured && !detours_.helper_for(item.from))
+          detours_.search_again(item.from);
         const Path retraced{back.lane, is_carrier ? self_ : neighbour,
                             gathers ? Manner::kGathered : item.manner};
         receive(item.from, retraced, Bytes(item.bytes));

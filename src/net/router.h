@@ -32,6 +32,11 @@ class Router {
   // nodes that the caller cannot do without anyway. Empty turns it off.
   void relay_through(std::vector<NodeId> ascending);
 
+  // Only these nodes are chosen to pass messages on, or any if it is empty. The others may be out
+  // of work for their bad links.
+  void trust(std::vector<NodeId> ascending) { trusted_ = std::move(ascending); }
+  bool may_carry(NodeId node) const;
+
   // Whether there are relays, and none leads to `peer`.
   bool is_off_grid(NodeId peer) const;
 
@@ -90,6 +95,7 @@ class Router {
   Time drop_logged_at_ = Time::min();
   Detours detours_;
   Pieces pieces_;
+  std::vector<NodeId> trusted_;
   std::vector<NodeId> relays_;
   Lattice grid_{0};
   std::vector<Time> heard_ = std::vector<Time>(kMaxNodes);

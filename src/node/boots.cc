@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "env/discard.h"
 #include "env/numbered_files.h"
 
 namespace tidecp::node {
@@ -31,7 +32,7 @@ void mark_boot(Env& env, BootId next, BootId last) {
     const std::vector<BootId> earlier = numbered_files(disk, kPrefix);
     if (std::ranges::count(earlier, next) > 0) return;
     for (const BootId boot : earlier) {
-      if (boot != last) disk.remove(name_of(boot));
+      if (boot != last) discard(disk, name_of(boot));
     }
     disk.open(name_of(next));
     disk.sync_names();

@@ -122,6 +122,7 @@ CellReads::Replies<Request> CellReads::ask_owners(std::span<const Key> sources, 
     if (env.now() < deadline && have_moved()) return std::nullopt;
     if (reply) throw Error(*reply->error);
     if (env.now() >= deadline) {
+      site_.rpc.doubt(awaited.begin()->first);
       throw Error(Code::kUnavailable, "a node that holds these cells did not answer");
     }
   }

@@ -34,6 +34,10 @@ Presence::Presence(const engine::Site& site, const engine::Worker& worker, Memor
       boot_(boot),
       prober_(site.rpc, [this] { return company(); }) {
   site.log.on_damage([this](fragments::ObjectId) { damaged_ = true; });
+  site.rpc.on<leader::Bar>([this](NodeId, const leader::Bar& bar) {
+    barred_until_ = env_.now() + bar.left;
+    bars_ = bar.number;
+  });
   site.rpc.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
   site.reader.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
 }
@@ -41,7 +45,11 @@ Presence::Presence(const engine::Site& site, const engine::Worker& worker, Memor
 void Presence::start() {
   prober_.start();
   env_.spawn([this] { register_forever(); });
-  env_.spawn([this] { report_forever(); });
+  env_.spawn([this] {
+    measure_disk();
+    env_.spawn([this] { report_forever(); });
+    for (;; measure_disk()) env_.sleep(period());
+  });
   env_.spawn([this] { lead_the_upgrade_forever(); });
 }
 
@@ -56,7 +64,14 @@ bool Presence::has_located() const {
 }
 
 bool Presence::is_sidelined() const {
-  return prober_.loss() >= health::kHeavyLoss && !site_.ledger.state().is_worker(options_.self);
+  return prober_.loss() >= health::kHeavyLoss && !prober_.goes_round_its_losses() &&
+         !site_.ledger.state().is_worker(options_.self);
+}
+
+bool Presence::misses_a_worker() const {
+  const ledger::State& state = site_.ledger.state();
+  const auto is_missed = [this](NodeId worker) { return prober_.is_unreachable(worker); };
+  return !state.is_worker(options_.self) && std::ranges::any_of(*state.work.workers, is_missed);
 }
 
 Duration Presence::period() const {
@@ -177,6 +192,12 @@ void Presence::audit_disk() {
   if (damaged_ || !audited) site_.ledger.propose(audit);
 }
 
+// It has a task of its own, since the reports must go on while the disk hangs.
+void Presence::measure_disk() {
+  const bool is_full = !site_.log.has_room();
+  disk_ = {is_full, is_full && !site_.log.has_room_to_rewrite(), site_.log.room_bytes()};
+}
+
 void Presence::report_forever() {
   consensus::Consensus& consensus = site_.ledger.consensus();
   const auto urgent = [&] {
@@ -189,6 +210,7 @@ void Presence::report_forever() {
     const leader::Report report = compose_report();
     const ledger::State& state = site_.ledger.state();
     reluctant_ = stopping_ || report.loss >= health::kSomeLoss || report.worse_linked ||
+                 env_.now() < barred_until_ ||
                  leader::is_sluggish(report, state.roster.members.size());
     consensus.set_reluctant(reluctant_);
     if (site_.rpc.is_cut_off()) consensus.changed().notify();
@@ -261,9 +283,6 @@ void Presence::look_into_failure() {
 }
 
 leader::Report Presence::compose_report() {
-  const bool disk_full = !site_.log.has_room();
-  const bool disk_is_spent = disk_full && !site_.log.has_room_to_rewrite();
-  const uint64_t disk_room_bytes = site_.log.room_bytes();
   const engine::Progress& progress = worker_.progress();
   // The gate may close for a moment in every round, while versions keep coming.
   const Version latest = site_.ledger.state().latest_version();
@@ -294,7 +313,7 @@ leader::Report Presence::compose_report() {
       .loss = prober_.loss(),
       .recovering = progress.recovering,
       .refreshing = is_held_at_gate || env_.now() < refreshing_until_,
-      .disk_full = disk_full,
+      .disk_full = disk_.is_full,
       .retain_bins = settings.bins_in(options_.retain_seconds),
       .rounds = progress.rounds,
       .entries_applied = progress.entries_applied,
@@ -303,14 +322,16 @@ leader::Report Presence::compose_report() {
       .team_work_time = site_.teams.worked(),
       .failure = {worker_.failure()},
       .delay = {prober_.delay()},
-      .storing_for = {std::max(site_.log.storing_for(), env_.disk().reading_for())},
-      .disk_is_spent = {disk_is_spent},
-      .disk_room_bytes = {disk_room_bytes},
+      .storing_for = {std::max(site_.log.storing_for(), env_.disk().waiting_for())},
+      .disk_is_spent = {disk_.is_spent},
+      .disk_room_bytes = {disk_.bytes},
       .history_bins = {settings.bins_in(options_.history_seconds)},
       .silent = {std::move(silent)},
       .recovery_time = {worker_.restart_cost().recovery_time()},
       .unpublished_work = {worker_.restart_cost().unpublished_work()},
-      .root_work_time = {site_.teams.worked_apart()}};
+      .root_work_time = {site_.teams.worked_apart()},
+      .breaks = {prober_.breaks()},
+      .bar = {leader::Bar{std::max(barred_until_, env_.now()) - env_.now(), bars_}}};
   memory_.describe(report);
   return report;
 }

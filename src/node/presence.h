@@ -20,6 +20,9 @@ class Presence {
   // Whether it loses so many packets that it was given no tiles.
   bool is_sidelined() const;
 
+  // Whether it was left out and does not reach some worker, whose cells it then cannot read.
+  bool misses_a_worker() const;
+
   // From now on it takes no batches, and stands for election only if no other does.
   void begin_to_stop() { stopping_ = true; }
   bool is_stopping() const { return stopping_; }
@@ -27,6 +30,12 @@ class Presence {
   bool has_stalled_link() const { return !prober_.stalled().empty(); }
 
  private:
+  struct DiskRoom {
+    bool is_full = false;
+    bool is_spent = false;
+    uint64_t bytes = 0;
+  };
+
   Duration period() const;
   health::Company company() const;
   void register_forever();
@@ -36,6 +45,7 @@ class Presence {
   void audit_objects();
   void audit_disk();
   void watch_neighbours();
+  void measure_disk();
   void report_forever();
   void lead_the_upgrade_forever();
   void look_into_failure();
@@ -50,11 +60,14 @@ class Presence {
   health::Prober prober_;
   std::vector<NodeId> silent_;  // Its neighbours whose pulses have stopped.
   uint64_t silent_changes_ = 0;
+  DiskRoom disk_;
   ledger::AttemptNumber looked_into_ = 0;
   bool damaged_ = false;
   bool stopping_ = false;
   bool reluctant_ = false;  // Whether another node would lead better.
   Time refreshing_until_;
+  Time barred_until_;
+  int bars_ = 0;
 };
 
 }  // namespace tidecp::node

@@ -280,6 +280,7 @@ std::pair<NodeId, typename Request::Reply> QueryRun::next(net::Calls<Request>& c
     effort_.insist_on_client();
     for (const NodeId node : awaited) {
       if (rpc_.is_unreachable(node) || state_.work.attempt != attempt_ || env_.now() > deadline) {
+        rpc_.doubt(node);
         throw Error(Code::kUnavailable, "node {} has some of these cells, and did not answer",
                     node);
       }

@@ -49,9 +49,9 @@ void Readiness::insist_on_upgrade(std::string_view feature, uint32_t level) cons
 }
 
 bool Readiness::is_ready() const {
-  return hindrance() == nullptr && presence_.has_arrived() && ledger_.consensus().leader() &&
-         ledger_.is_in_touch() && ledger_.state().work.attempt != 0 &&
-         !ledger_.state().backups.is_uploading();
+  return hindrance() == nullptr && !presence_.misses_a_worker() && presence_.has_arrived() &&
+         ledger_.consensus().leader() && ledger_.is_in_touch() &&
+         ledger_.state().work.attempt != 0 && !ledger_.state().backups.is_uploading();
 }
 
 }  // namespace tidecp::node

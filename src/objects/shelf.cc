@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "env/discard.h"
 
 namespace tidecp::objects {
 namespace {
@@ -39,7 +40,7 @@ void Shelf::load() {
     if (!std::regex_match(name, parts, kName)) continue;
     const ObjectId id{std::stoull(parts[1], nullptr, 16)};
     if (entries_.contains(id)) {
-      env_.disk().remove(name);
+      discard(env_.disk(), name);
       continue;
     }
     const std::shared_ptr<File> file = env_.disk().open(name);
@@ -211,9 +212,8 @@ bool Shelf::keep_only(absl::FunctionRef<bool(ObjectId)> is_live, Era oldest_era,
   }
   for (const ObjectId id : dead) {
     std::erase_if(opened_, [&](const auto& open) { return open.first == entries_.at(id).get(); });
-    env_.disk().remove(name_of(id, true));
-    env_.disk().remove(name_of(id, false));
-    entries_.erase(id);
+    const bool is_whole_gone = discard(env_.disk(), name_of(id, true));
+    if (discard(env_.disk(), name_of(id, false)) && is_whole_gone) entries_.erase(id);
   }
   return has_strays;
 }

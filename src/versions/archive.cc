@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "env/discard.h"
 
 namespace tidecp::versions {
 
@@ -140,10 +141,11 @@ void Archive::tidy(bool disk_has_room) {
   for (const auto& entry : entries()) {
     if (entry->on_disk) needed.insert(entry->name);
   }
+  bool is_clean = true;
   for (const std::string& name : env_.disk().list()) {
-    if (is_own(name) && !needed.contains(name)) env_.disk().remove(name);
+    if (is_own(name) && !needed.contains(name)) is_clean &= discard(env_.disk(), name);
   }
-  has_litter_ = false;
+  has_litter_ = !is_clean;
 }
 
 void Archive::trim() {

@@ -5,13 +5,14 @@
 namespace tidecp::leader {
 namespace {
 
-// No number of nodes displaces one of a higher class, so the choice is stable. Of two barred nodes
-// the later goes, so that if attempts fail with one end of a link, the other is tried.
+// No number of nodes displaces one of a higher class, so the choice is stable. A worker makes way
+// only for two newcomers or more. Of two barred nodes the later goes, so that if attempts fail with
+// one end of a link, the other is tried.
 int64_t worth_of(const Candidate& one, std::span<const Candidate> all) {
   constexpr int64_t kBarred = kMaxNodes;
   constexpr int64_t kNewcomer = kBarred * kMaxNodes * kMaxNodes;
   if (one.standing == Standing::kLossy) return 1;
-  if (one.standing == Standing::kSound) return one.works ? kNewcomer * kMaxNodes : kNewcomer;
+  if (one.standing == Standing::kSound) return one.works ? kNewcomer * 3 / 2 : kNewcomer;
   return kBarred * std::ranges::count_if(all, [&](const Candidate& other) {
            return other.barred_until >= one.barred_until;
          });

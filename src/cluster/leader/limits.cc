@@ -24,12 +24,11 @@ uint64_t agreed_bins(const ledger::State& state, std::span<const uint64_t> wishe
 
 }  // namespace
 
-// While a node runs release 0.7.0, the texts must be those that ledger::cause_in_text knows.
 ledger::RefuseFor refusal(const ledger::State& state, const Reports& reports) {
   if (ledger::Safety(state).must_refuse()) {
     return {Refusal::kUnreadableData,
             "some stored data is on too few of the running nodes to be read: start the other "
-            "nodes, put their folders back, or restore a backup"};
+            "nodes, or put their folders back"};
   }
   for (const NodeId worker : *state.work.workers) {
     const std::string& failure = reports.at(worker).failure.value;

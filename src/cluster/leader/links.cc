@@ -8,15 +8,19 @@ constexpr int kLeftOut = -1;
 
 using Graph = std::vector<std::vector<size_t>>;  // For each seat, the other ends of its bad links.
 
-Graph bad_links_among(std::span<const Linked> nodes, const Reports& reports) {
+Graph bad_links_among(std::span<const Linked> nodes, std::span<const BadLink> links) {
+  const auto seat_of = [&](NodeId node) -> std::optional<size_t> {
+    const auto found = std::ranges::lower_bound(nodes, node, {}, &Linked::node);
+    if (found == nodes.end() || found->node != node) return std::nullopt;
+    return found - nodes.begin();
+  };
   Graph graph(nodes.size());
-  for (size_t seat = 0; seat < nodes.size(); ++seat) {
-    for (const NodeId peer : reports.at(nodes[seat].node).unreachable) {
-      const auto other = std::ranges::lower_bound(nodes, peer, {}, &Linked::node);
-      if (other == nodes.end() || other->node != peer) continue;
-      graph[seat].push_back(other - nodes.begin());
-      graph[other - nodes.begin()].push_back(seat);
-    }
+  for (const auto& [from, to] : links) {
+    const auto one = seat_of(from);
+    const auto other = seat_of(to);
+    if (!one || !other || one == other) continue;
+    graph[*one].push_back(*other);
+    graph[*other].push_back(*one);
   }
   return graph;
 }
@@ -91,7 +95,17 @@ class Search {
 
 std::optional<std::vector<NodeId>> cover_bad_links(std::span<const Linked> nodes,
                                                    const Reports& reports, size_t voters_needed) {
-  const Graph graph = bad_links_among(nodes, reports);
+  std::vector<BadLink> links;
+  for (const Linked& one : nodes) {
+    for (const NodeId peer : reports.at(one.node).unreachable) links.emplace_back(one.node, peer);
+  }
+  return cover_bad_links(nodes, links, voters_needed);
+}
+
+std::optional<std::vector<NodeId>> cover_bad_links(std::span<const Linked> nodes,
+                                                   std::span<const BadLink> links,
+                                                   size_t voters_needed) {
+  const Graph graph = bad_links_among(nodes, links);
   if (auto cover = Search(nodes, graph, voters_needed).run()) return cover;
   // Favouring the worthiest may have used up the search without finding a majority.
   std::vector<Linked> equals(nodes.begin(), nodes.end());

@@ -117,6 +117,10 @@ bool is_due(const Occasion& occasion) {
              (!occasion.is_busy ||
               has_waited(kRefreshPatience + kBusyRebuildings * occasion.rebuilding_time));
     case Cause::kEviction:
+      // Nodes with one fault are found one after another, and should go in one attempt.
+      if (occasion.since_conviction < silence_limit(occasion.nodes) / 2 &&
+          !has_waited(2 * silence_limit(occasion.nodes)))
+        return false;
       return has_waited(std::max(forbearance, occasion.restart.recovery));
     case Cause::kStuck:
       // More accusations may be on their way, and an attempt that keeps failing must not spin.

@@ -37,8 +37,9 @@ RestartCost measured_restart_cost(const Roll& roll);
 
 struct Occasion {
   Cause cause = Cause::kNone;
-  Duration waited{};         // Since there was a cause.
-  Duration since_arrival{};  // Since the last node turned up in this term.
+  Duration waited{};                            // Since there was a cause.
+  Duration since_arrival{};                     // Since the last node turned up in this term.
+  Duration since_conviction = Duration::max();  // Since a further worker was found lossy.
   size_t nodes = 0;
   Duration forbearance{};
   bool has_unsure_node = false;

@@ -18,6 +18,15 @@ struct Footprint {
   uint64_t planned_bytes = 0;  // See ledger::Sizing. 0 while it is full, or cannot tell.
 };
 
+// Tells a node of its own bar. It repeats that in its reports, so the next leader knows it too.
+struct Bar {
+  static constexpr net::MessageKind kKind = 45;
+  static constexpr Lane kLane = Lane::kControl;
+
+  Duration left{};
+  int number = 0;  // How many that node has had in a row.
+};
+
 // What each node tells the leader about itself, at a steady pace and when something goes wrong.
 struct Report {
   static constexpr net::MessageKind kKind = 67;
@@ -50,7 +59,7 @@ struct Report {
 
   wire::Added<std::string> failure;              // See engine::Worker::failure().
   wire::Added<Duration> delay;                   // See health::Prober::delay().
-  wire::Added<Duration> storing_for;             // See Store::storing_for(), Disk::reading_for().
+  wire::Added<Duration> storing_for;             // See Store::storing_for(), Disk::waiting_for().
   wire::Added<std::optional<NodeId>> lost_from;  // Only earlier releases set this.
   wire::Added<Footprint> footprint;
   wire::Added<bool> disk_is_spent;  // See fragments::Shelf::has_room_to_rewrite().
@@ -63,6 +72,8 @@ struct Report {
   wire::Added<Duration> recovery_time;      // These two are from engine::RestartCost.
   wire::Added<Duration> unpublished_work;
   wire::Added<Duration> root_work_time;  // What `team_work_time` leaves out. See engine::Work.
+  wire::Added<health::Breaks> breaks;
+  wire::Added<std::optional<Bar>> bar;  // Unset by a release that takes no Bar.
 };
 
 // The newest from each node.

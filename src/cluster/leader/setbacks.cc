@@ -53,7 +53,14 @@ void Setbacks::watch(Duration awaited, Time now) {
       continue;
     }
     if (is_prompt || !roll_.state.is_worker(node)) late_since_.erase(node);
-    if (!roll_.is_available(node) || !roll_.state.is_worker(node)) continue;
+    if (!roll_.is_available(node)) continue;
+    if (!roll_.state.is_worker(node)) {
+      // Its bar may be an earlier leader's, whose probations are not handed on.
+      const Duration left = std::max(suspicion_.barred_until(node), now) - now;
+      if (left > 0s && (storing > kLongestStoring || delay > longest_delay(roll_.size())))
+        probations_[node] = {left, now};
+      continue;
+    }
     if (storing > kLongestStoring) {
       put_on_probation(node, "does not finish its reads or writes", now);
     } else if (delay > longest_delay(roll_.size())) {

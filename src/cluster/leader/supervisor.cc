@@ -4,11 +4,13 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/leader/breaks.h"
 #include "cluster/leader/capacity.h"
 #include "cluster/leader/limits.h"
 #include "cluster/leader/own_links.h"
 #include "cluster/leader/upgrade.h"
 #include "cluster/ledger/releases.h"
+#include "cluster/ledger/safety.h"
 #include "consensus/timing.h"
 
 namespace tidecp::leader {
@@ -25,8 +27,11 @@ constexpr Duration kRefusalPatience = 250ms;
 // At most about this much passes between the election timeout and the next election.
 constexpr Duration kElection = 500ms;
 
-// The leader looks at the workers again after enlisting this many standbys.
+// The leader looks at the workers again after enlisting this many nodes.
 constexpr size_t kEnlistedAtOnce = 32;
+
+// Where teams go round bad links, a node is not left out for fewer.
+constexpr size_t kLeastLinksInWideCluster = 4;
 
 // A load's log may be far longer than a stream's, and a false alarm would replay it. So the
 // neighbours' word counts only after about as long as the excess would take.
@@ -36,14 +41,6 @@ Duration time_for_long_log(const ledger::State& state) {
   const double bytes = static_cast<double>(state.catalog.stripe_bytes) /
                        std::max<size_t>(state.work.workers->size(), 1);
   return from_seconds(std::max(bytes - kUsualBytes, 0.0) / kBytesPerSecond);
-}
-
-// A busy host may keep a machine waiting for a second or two. That is sat out if it is quicker than
-// rebuilding a share.
-Duration time_for_pause(const ledger::State& state) {
-  if (state.latest() == nullptr) return {};
-  const auto cells = state.latest()->figures.nonzeros / state.latest()->workers->size();
-  return std::min<Duration>(kRebuildingPerCell * static_cast<int64_t>(cells), 1s);
 }
 
 // Whether the current attempt has published, or has no need to.
@@ -66,9 +63,18 @@ Supervisor::Supervisor(net::Rpc& rpc, ledger::Ledger& ledger)
       roll_{rpc.self(), state_, reports_, [this](NodeId node) { return silence(node); },
             rpc.topology()},
       suspicion_([this](NodeId node) { return cost_of_losing(node); }) {
-  rpc.on<Report>([this](NodeId from, const Report& report) {
-    if (reports_.insert_or_assign(from, report).second) newest_arrival_ = env_.now();
-  });
+  rpc.on<Report>(std::bind_front(&Supervisor::hear, this));
+}
+
+void Supervisor::hear(NodeId node, const Report& report) {
+  if (reports_.insert_or_assign(node, report).second) newest_arrival_ = env_.now();
+  if (ledger_.consensus().is_leader()) share_bar(node);
+}
+
+void Supervisor::share_bar(NodeId node) {
+  const std::optional<Bar>& reported = reports_.at(node).bar.value;
+  if (!reported) return;
+  if (const auto bar = suspicion_.compare_bars(node, *reported, env_.now())) rpc_.send(node, *bar);
 }
 
 void Supervisor::start() {
@@ -91,7 +97,7 @@ void Supervisor::supervise_forever() {
     }
     try {
       if (const auto record = decide()) ledger_.propose_as_leader(consensus.term(), *record);
-      enlist_standbys();
+      enlist();
     } catch (const Error& error) {
       spdlog::debug("could not record a decision: {}", error.what());
     }
@@ -120,7 +126,18 @@ void Supervisor::hear_neighbours() {
   const bool is_new = env_.now() < elected_at_ + silence_limit(members.size());
   silences_ = find_silences(
       members, reports_, unheard,
-      forbearance(state_) + time_for_long_log(state_) + (is_new ? 0s : time_for_pause(state_)));
+      forbearance(state_) + time_for_long_log(state_) + (is_new ? 0s : time_for_pause()));
+}
+
+// A busy host may keep a machine waiting for a second or two. That is sat out if it is quicker than
+// a new attempt, which rebuilds a share and does again all that is not published.
+Duration Supervisor::time_for_pause() const {
+  if (state_.latest() == nullptr) return {};
+  const auto cells = state_.latest()->figures.nonzeros / state_.latest()->workers->size();
+  Duration cost = kRebuildingPerCell * static_cast<int64_t>(cells);
+  if (const auto own = reports_.find(roll_.self); own != reports_.end())
+    cost = std::max(cost, own->second.recovery_time.value + own->second.unpublished_work.value);
+  return std::min<Duration>(cost, 1s);
 }
 
 // What the neighbours say shortens the wait.
@@ -161,6 +178,7 @@ std::optional<ledger::Record> Supervisor::decide() {
   hear_neighbours();
   doubt_silent_boots();
   watch_workers();
+  find_breaking_nodes();
   choose();
   if (!lossy_.contains(roll_.self) && !setbacks_.keeps_out(roll_.self) &&
       !is_held_back_by_own_links(roll_, choice_)) {
@@ -217,6 +235,23 @@ void Supervisor::watch_workers() {
   }
 }
 
+// They are barred at once, so that none of them stands for election if this leader is among them.
+void Supervisor::find_breaking_nodes() {
+  const Time now = env_.now();
+  if (now < breaks_weighed_at_ + silence_limit(roll_.size()) / 4) return;
+  breaks_weighed_at_ = now;
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(std::views::keys(reports_), std::back_inserter(nodes),
+                       [this](NodeId node) { return roll_.is_available(node); });
+  breaking_ = find_breaking(nodes, reports_, state_.roster.voters(),
+                            rpc_.topology().is_wide(roll_.size()) ? kLeastLinksInWideCluster : 1);
+  for (const NodeId node : breaking_.list()) {
+    if (!state_.is_worker(node) || now < suspicion_.barred_until(node)) continue;
+    suspicion_.bar(node, "keeps losing connections", now);
+    share_bar(node);
+  }
+}
+
 // A bar ends only while versions flow, or two slow nodes could take turns to hold them up.
 bool Supervisor::is_barred(NodeId node) const {
   return flowed_at_ < suspicion_.barred_until(node) || setbacks_.keeps_out(node) ||
@@ -240,7 +275,10 @@ void Supervisor::choose_among(absl::FunctionRef<bool(NodeId)> is_eligible) {
                           suspicion_.barred_until(node)});
     if (candidates.back().works) workers.push_back(node);
   }
-  lossy_ = find_lossy(reports_, roll_.compared_voters(), workers);
+  const fragments::NodeSet lossy =
+      find_lossy(reports_, roll_.compared_voters(), workers) | breaking_;
+  if ((lossy - lossy_).count_in(fragments::NodeSet(workers)) > 0) convicted_at_ = env_.now();
+  lossy_ = lossy;
   for (Candidate& one : candidates) {
     if (lossy_.contains(one.node)) one.standing = Standing::kLossy;
   }
@@ -264,6 +302,7 @@ std::optional<ledger::Record> Supervisor::next_attempt() {
       .cause = cause,
       .waited = now - *wanted_since_,
       .since_arrival = now - newest_arrival_,
+      .since_conviction = now - convicted_at_,
       .nodes = roll_.size(),
       .forbearance = forbearance(state_),
       .has_unsure_node = roll_.any_member([this](NodeId node) { return roll_.is_unsure(node); }),
@@ -351,12 +390,27 @@ void Supervisor::explain_departures() const {
   }
 }
 
+// A node that was left out counts as away, and its data with it. One that answers can still serve
+// that data, however slowly it would compute.
+std::vector<NodeId> Supervisor::holders_to_enlist() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, member] : state_.roster.members) {
+    const bool is_left_out = !state_.is_worker(node) && member.booted_at < state_.work.attempt;
+    if (is_left_out && roll_.is_available(node) && !state_.is_stopping(node) &&
+        !std::ranges::binary_search(choice_.workers, node)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes.empty() || ledger::Safety(state_).must_refuse() ? nodes : std::vector<NodeId>();
+}
+
 // A Boot of the recorded boot has no effect, so that of another comes first. If the second record
 // is lost, the node registers again by itself.
-void Supervisor::enlist_standbys() {
+void Supervisor::enlist() {
   const uint64_t term = ledger_.consensus().term();
   for (size_t enlisted = 0; enlisted < kEnlistedAtOnce; ++enlisted) {
-    const std::vector<NodeId> nodes = standbys_to_enlist(roll_);
+    std::vector<NodeId> nodes = standbys_to_enlist(roll_);
+    if (nodes.empty()) nodes = holders_to_enlist();
     if (nodes.empty()) return;
     const ledger::Member member = *state_.roster.find(nodes.front());
     for (const BootId boot : {~member.boot, member.boot}) {
@@ -422,7 +476,7 @@ std::optional<ledger::Record> Supervisor::next_refusal() const {
   const bool all_reported = !workers.empty() && std::ranges::all_of(workers, reported);
   if (!all_reported && !choice_.lacks_memory) return std::nullopt;
   ledger::RefuseFor next = choice_.lacks_memory ? too_few_nodes() : refusal(state_, reports_);
-  if (next.text == state_.backlog.refusing) return std::nullopt;
+  if (next.text == state_.backlog.refusing || !holders_to_enlist().empty()) return std::nullopt;
   next.text.empty() ? spdlog::info("taking batches again")
                     : spdlog::warn("refusing batches: {}", next.text);
   return next;

@@ -26,6 +26,9 @@ class Supervisor {
   std::optional<ledger::Record> decide();
 
   Duration cost_of_losing(NodeId worker) const;
+  Duration time_for_pause() const;
+  void hear(NodeId node, const Report& report);
+  void share_bar(NodeId node);
   void doubt_silent_boots();
   void watch_workers();
   bool is_barred(NodeId node) const;
@@ -34,9 +37,11 @@ class Supervisor {
 
   std::optional<ledger::Record> next_attempt();
   void weigh_failure();
+  void find_breaking_nodes();
   void bar_badly_linked_workers();
   void explain_departures() const;
-  void enlist_standbys();
+  std::vector<NodeId> holders_to_enlist() const;
+  void enlist();
   bool hand_over();
   void step_down();
 
@@ -45,7 +50,7 @@ class Supervisor {
   std::optional<ledger::ModelAll> next_widening();
   std::optional<ledger::Record> next_refusal() const;
 
-  const net::Rpc& rpc_;
+  net::Rpc& rpc_;
   Env& env_;
   ledger::Ledger& ledger_;
   const ledger::State& state_;
@@ -57,7 +62,10 @@ class Supervisor {
   Setbacks setbacks_{roll_, suspicion_};
   std::optional<NodeId> predecessor_;  // The last other node that this one saw lead.
   fragments::NodeSet starved_;
-  fragments::NodeSet lossy_;
+  fragments::NodeSet breaking_;
+  Time breaks_weighed_at_;
+  fragments::NodeSet lossy_;  // With those.
+  Time convicted_at_;         // When a further worker was last among them.
   Choice choice_;
   std::optional<Time> wanted_since_;    // When a new attempt became due.
   Cause gravest_cause_ = Cause::kNone;  // Since then.

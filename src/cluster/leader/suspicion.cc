@@ -249,6 +249,18 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   stall_doublings_ = doublings + 1;
 }
 
+// The node's figure has aged on its way there and back, so a small difference means nothing.
+std::optional<Bar> Suspicion::compare_bars(NodeId node, const Bar& reported, Time now) {
+  const Duration known = std::max(barred_until(node), now) - now;
+  constexpr Duration kSlack = kFirstBar / 2;
+  if (known > reported.left + kSlack) return Bar{known, nodes_[node].bars};
+  if (known == 0s && reported.left > (reported.number == nodes_[node].bars ? kSlack : 0s)) {
+    nodes_[node].barred_until = now + std::min(reported.left, kLongestBar);
+    nodes_[node].bars = reported.number;
+  }
+  return std::nullopt;
+}
+
 Duration Suspicion::bar(NodeId node, std::string_view cause, Time now) {
   History& history = nodes_[node];
   const Duration first = kFirstBar + kRebuildingsInABar * rebuilding_time_(node);

@@ -69,6 +69,9 @@ class Suspicion {
   // length.
   Duration bar(NodeId node, std::string_view cause, Time now);
 
+  // Takes over a bar of an earlier leader's. Returns the bar that the node has yet to be told.
+  std::optional<Bar> compare_bars(NodeId node, const Bar& reported, Time now);
+
  private:
   struct Stall {
     Reports at_start;

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/ranges.h"
+#include "env/discard.h"
 
 namespace tidecp::engine {
 namespace {
@@ -143,7 +144,7 @@ void DeliveryLog::remove_unused_files() {
   std::set<std::string> used;
   for (const Written& one : written_) used.insert(file_name(one.file_number));
   for (const std::string& name : env_.disk().list()) {
-    if (name.starts_with(kPrefix) && !used.contains(name)) env_.disk().remove(name);
+    if (name.starts_with(kPrefix) && !used.contains(name)) discard(env_.disk(), name);
   }
 }
 

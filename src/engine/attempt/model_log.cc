@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "env/discard.h"
 #include "env/numbered_files.h"
 
 namespace tidecp::engine {
@@ -207,7 +208,7 @@ std::vector<ModelLog::Name> ModelLog::names_from(Version first) {
 void ModelLog::remove_before(uint64_t file) {
   try {
     for (const uint64_t number : numbered_files(env_.disk(), kPrefix)) {
-      if (number < file) env_.disk().remove(file_name(number));
+      if (number < file) discard(env_.disk(), file_name(number));
     }
   } catch (const Error& error) {
     spdlog::warn("could not remove an old log of the model: {}", error.what());

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "env/discard.h"
+
 namespace tidecp::engine {
 namespace {
 
@@ -127,13 +129,13 @@ std::shared_ptr<const FileCache::Draft> FileCache::write(const tensor::CellStore
   }
   in_turn([&]() LOCKED {
     if (failure) {
-      disk.remove(name);
+      discard(disk, name);
       throw Error(*failure);
     }
     // If the same cells were sealed before, that copy may be open.
     const std::string stem = stem_of(draft->identity);
     if (!entries_[stem].user.expired()) return;
-    disk.remove(stem + ".part");
+    discard(disk, stem + ".part");
     disk.rename(name, stem);
     entries_[stem].user = draft;
   });
@@ -318,7 +320,7 @@ void FileCache::remove_unneeded() {
       if (!entry.open_at || !entry.user.expired()) entry.open_at = env_.now();
       if (entry.user.expired() &&
           (!current.contains(stem) || env_.now() >= *entry.open_at + life)) {
-        env_.disk().remove(name);
+        discard(env_.disk(), name);
       } else {
         kept.insert(stem);
       }

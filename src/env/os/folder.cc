@@ -47,7 +47,7 @@ class Folder::PosixFile final : public File {
 
   uint64_t size() override {
     struct stat status{};
-    env_.unlocked([&] { checked(fstat(fd_.get(), &status), "measure", name_); });
+    folder_.call([&] { checked(fstat(fd_.get(), &status), "measure", name_); });
     return status.st_size;
   }
 
@@ -57,7 +57,7 @@ class Folder::PosixFile final : public File {
       const uint64_t end = stays_cached_ && size <= kMostBlindBytes ? offset + size : this->size();
       Bytes bytes(std::min(size, end - std::min(end, offset)), '\0');
       for (size_t done = 0; done < bytes.size();) {
-        const Waits::Wait wait(folder_.reads_);
+        const Waits::Wait wait(folder_.calls_);
         const timeline::Wait timed(timeline::Cause::kDisk);
         const ssize_t got = pread(fd_.get(), &bytes[done], bytes.size() - done, offset + done);
         if (got == 0) bytes.resize(done);
@@ -71,7 +71,7 @@ class Folder::PosixFile final : public File {
   }
 
   void write(uint64_t offset, BytesView bytes) override {
-    env_.unlocked([&] {
+    folder_.call([&] {
       folder_.charge_at_least(*charge_, offset + bytes.size());
       for (size_t done = 0; done < bytes.size();) {
         const timeline::Wait timed(timeline::Cause::kDisk);
@@ -82,7 +82,7 @@ class Folder::PosixFile final : public File {
   }
 
   void truncate(uint64_t size) override {
-    env_.unlocked([&] {
+    folder_.call([&] {
       folder_.charge_at_least(*charge_, size);
       checked(ftruncate(fd_.get(), size), "truncate", name_);
       folder_.charge_at_most(*charge_, size);
@@ -90,7 +90,7 @@ class Folder::PosixFile final : public File {
   }
 
   void reserve(uint64_t size) override {
-    env_.unlocked([&] {
+    folder_.call([&] {
       folder_.charge_at_least(*charge_, size);
       if (size == 0 || fallocate(fd_.get(), FALLOC_FL_KEEP_SIZE, 0, size) == 0) return;
       if (errno != EOPNOTSUPP) checked(-1, "reserve room in", name_);
@@ -99,7 +99,7 @@ class Folder::PosixFile final : public File {
 
   // Synced bytes are seldom read again, so they leave the page cache. The tail stays, for appends.
   void sync() override {
-    env_.unlocked([&] {
+    folder_.call([&] {
       const timeline::Wait timed(timeline::Cause::kDisk);
       folder_.die_unless_synced(fdatasync(fd_.get()), name_);
       drop_cache(size());
@@ -107,7 +107,7 @@ class Folder::PosixFile final : public File {
   }
 
   void uncache() override {
-    env_.unlocked([&] { posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); });
+    folder_.call([&] { posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); });
   }
 
   void read_ahead(uint64_t offset, size_t size) override {
@@ -150,6 +150,7 @@ Folder::Folder(Env& env, const fs::path& path, uint64_t quota_bytes)
 
 std::vector<std::string> Folder::list() {
   return unlocked(env_, [&] {
+    const Waits::Wait wait(calls_);
     const std::lock_guard lock(names_mutex_);
     std::vector<std::string> names;
     std::error_code error;
@@ -164,6 +165,7 @@ std::vector<std::string> Folder::list() {
 
 std::shared_ptr<File> Folder::open(const std::string& name) {
   return unlocked(env_, [&] {
+    const Waits::Wait wait(calls_);
     const std::lock_guard lock(names_mutex_);
     return std::make_shared<PosixFile>(*this, name);
   });
@@ -171,7 +173,7 @@ std::shared_ptr<File> Folder::open(const std::string& name) {
 
 std::shared_ptr<File> Folder::open_vital(const std::string& name) {
   std::shared_ptr<File> file = open(name);
-  env_.unlocked([&] {
+  call([&] {
     const std::scoped_lock lock(names_mutex_, quota_mutex_);
     charges_.at(name)->vital = true;
   });
@@ -180,6 +182,7 @@ std::shared_ptr<File> Folder::open_vital(const std::string& name) {
 
 std::shared_ptr<File> Folder::open_cached(const std::string& name) {
   return unlocked(env_, [&] {
+    const Waits::Wait wait(calls_);
     const std::lock_guard lock(names_mutex_);
     const bool is_missing =
         faccessat(descriptor_.get(), name.c_str(), F_OK, 0) != 0 && errno == ENOENT;
@@ -188,7 +191,7 @@ std::shared_ptr<File> Folder::open_cached(const std::string& name) {
 }
 
 void Folder::rename(const std::string& from, const std::string& to) {
-  env_.unlocked([&] {
+  call([&] {
     const std::lock_guard lock(names_mutex_);
     const int folder = descriptor_.get();
     checked(renameat(folder, from.c_str(), folder, to.c_str()), "rename", from);
@@ -199,7 +202,7 @@ void Folder::rename(const std::string& from, const std::string& to) {
 }
 
 void Folder::remove(const std::string& name) {
-  env_.unlocked([&] {
+  call([&] {
     // Freeing a large file is slow. Keeping it open puts that off until the mutex is released.
     const int kept = openat(descriptor_.get(), name.c_str(), O_PATH | O_CLOEXEC);
     if (kept < 0 && errno == ENOENT) return;
@@ -213,12 +216,12 @@ void Folder::remove(const std::string& name) {
 }
 
 void Folder::sync_names() {
-  env_.unlocked([&] { die_unless_synced(fsync(descriptor_.get()), path_.native()); });
+  call([&] { die_unless_synced(fsync(descriptor_.get()), path_.native()); });
 }
 
 uint64_t Folder::free_bytes() {
   struct statvfs status{};
-  env_.unlocked([&] {
+  call([&] {
     refund_what_others_freed();
     checked(fstatvfs(descriptor_.get(), &status), "measure", path_.native());
   });
@@ -237,6 +240,13 @@ bool Folder::is_copy() {
 
 void Folder::seal() {
   env_.unlocked([&] { renew_seal(path_); });
+}
+
+void Folder::call(absl::FunctionRef<void()> body) {
+  env_.unlocked([&] {
+    const Waits::Wait wait(calls_);
+    body();
+  });
 }
 
 void Folder::charge_at_least(Charge& charge, uint64_t bytes) {

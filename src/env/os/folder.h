@@ -27,7 +27,7 @@ class Folder final : public Disk {
   void sync_names() override;
   uint64_t free_bytes() override;
   uint64_t used_bytes() const override;
-  Duration reading_for() const override { return reads_.longest(); }
+  Duration waiting_for() const override { return calls_.longest(); }
   bool is_copy() override;
   void seal() override;
 
@@ -41,6 +41,7 @@ class Folder final : public Disk {
     bool vital = false;
   };
 
+  void call(absl::FunctionRef<void()> body);  // Without the node's lock, and timed.
   void charge_at_least(Charge& charge, uint64_t bytes);
   void charge_at_most(Charge& charge, uint64_t bytes);
   void forget(const std::string& name);
@@ -51,7 +52,7 @@ class Folder final : public Disk {
   const std::filesystem::path path_;
   const Descriptor descriptor_;
   const uint64_t quota_bytes_;
-  Waits reads_;
+  Waits calls_;
 
   std::mutex names_mutex_;  // Held across a system call, so that `charges_` matches the folder.
   std::map<std::string, std::shared_ptr<Charge>> charges_;

@@ -248,6 +248,7 @@ void Drive::rename(const std::string& from, const std::string& to) {
 }
 
 void Drive::remove(const std::string& name) {
+  if (conditions_.stuck_files.contains(name)) throw Error(Code::kIo, "cannot remove {}", name);
   access([&] { change_name({name, "", nullptr}); });
 }
 
@@ -258,7 +259,7 @@ void Drive::sync_names() {
   });
 }
 
-Duration Drive::reading_for() const { return env_.now() - read_hangs_since_.value_or(env_.now()); }
+Duration Drive::waiting_for() const { return env_.now() - read_hangs_since_.value_or(env_.now()); }
 
 uint64_t Drive::free_bytes() {
   access([] {});

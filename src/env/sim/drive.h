@@ -3,6 +3,7 @@
 // One machine's simulated Disk, and its faults. It outlives the node's crashes.
 
 #include <map>
+#include <set>
 
 #include "env/sim/scheduler.h"
 
@@ -15,11 +16,12 @@ class Drive final : public Disk {
     Duration latency = 50us;  // Typical, for any call but a sync.
     Duration sync_latency = 1ms;
     uint64_t capacity_bytes = uint64_t{1} << 40;
-    bool hangs = false;        // No sync ends while this is set.
-    bool reads_hang = false;   // Likewise, no read.
-    bool fail_sync = false;    // The next sync stops the node, and clears this.
-    bool fail_writes = false;  // They throw kFull, whatever free_bytes() says.
-    int failing_reads = 0;     // So many of the next reads throw kIo.
+    bool hangs = false;                 // No sync ends while this is set.
+    bool reads_hang = false;            // Likewise, no read.
+    std::set<std::string> stuck_files;  // They cannot be removed.
+    bool fail_sync = false;             // The next sync stops the node, and clears this.
+    bool fail_writes = false;           // They throw kFull, whatever free_bytes() says.
+    int failing_reads = 0;              // So many of the next reads throw kIo.
     bool ignore_sync = false;  // Syncs do nothing: a planted bug, for testing the checkers.
   };
 
@@ -59,7 +61,7 @@ class Drive final : public Disk {
   void remove(const std::string& name) override;
   void sync_names() override;
   uint64_t free_bytes() override;
-  Duration reading_for() const override;
+  Duration waiting_for() const override;
   bool is_copy() override { return copied_; }
   void seal() override { copied_ = false; }
 

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/key.h"
+
 namespace tidecp::health {
 namespace {
 
@@ -22,6 +24,10 @@ constexpr int kMostAwaitingWitnesses = 2 * kMostUnanswered;
 constexpr int kRoundsAfterStall = 3;
 
 constexpr size_t kSampledPeers = 8;
+constexpr size_t kFurtherPeers = 16;  // While hardly any of the sample answers.
+
+// If fewer than one in so many of those answer, no minority explains it.
+constexpr size_t kLeastOddsOfAnswer = 12;
 constexpr size_t kMostSoundLinksInRound = 12;
 
 // No further link is followed beyond so many. In a sparse cluster each may take a new connection.
@@ -33,10 +39,6 @@ constexpr int kRoundsToTrustHelper = 2;
 
 // If more links have lately resent anything, the network is congested.
 constexpr size_t kMostLinksResendingAlone = 12;
-
-// A link may pass small packets and no full ones. So the probes of a jammed link fill a packet,
-// even a jumbo frame.
-constexpr size_t kPaddingBytes = 9'216;
 
 // Congestion alone makes TCP resend fewer packets than one in this many.
 constexpr uint32_t kTolerableResendOdds = 16;
@@ -84,15 +86,17 @@ Prober::Prober(net::Rpc& rpc, std::function<Company()> company)
     : rpc_(rpc), ask_company_(std::move(company)) {
   rpc.on<Probe>([this](NodeId from, const Probe& probe) {
     if (!probe.is_echo) {
-      return rpc_.send(from, Probe{.is_echo = true, .outlook = outlook_, .sent_at = probe.sent_at});
+      return rpc_.send(from, Probe{true, outlook_, probe.sent_at, probe.padding});
     }
     const auto link = links_.find(from);
     if (link == links_.end()) return;
     if (is_stalled(from, link->second)) link->second.catching_up = kRoundsAfterStall;
     link->second.unanswered = 0;
-    link->second.missed = link->second.accused = link->second.jammed = false;
+    link->second.missed = link->second.accused = false;
     if (probe.sent_at.value) {
       const Duration trip = rpc_.env().now() - Time(*probe.sent_at.value);
+      if (Time(*probe.sent_at.value) >= link->second.padded_since)
+        link->second.padded_since.reset();
       link->second.round_trips.add(trip);
       link->second.is_suspect = trip > tolerable_lateness(company_.members.size());
     }
@@ -254,17 +258,21 @@ size_t Prober::turns() const {
 void Prober::probe_forever() {
   for (size_t round = rpc_.self();; ++round) {
     company_ = ask_company_();
+    rpc_.router().trust(company_.workers);
     choose_links();
     measure_loss();
+    doubt_full_packets();
     bypass_lossy_links();
     const size_t turns = this->turns();
     for (auto& [peer, link] : links_) {
-      const bool is_sound = !link.is_suspect && !link.accused && !link.jammed && link.lossy.none();
+      const bool is_sound =
+          !link.is_suspect && !link.accused && !link.padded_since && link.lossy.none();
       if (is_sound && link.catching_up == 0 && (round + peer) % turns != 0) continue;
-      const Bytes padding(link.jammed ? kPaddingBytes : 0, '\0');
+      const Bytes padding(link.padded_since ? net::kFullPacketBytes : 0, '\0');
       if (link.unanswered > 0 && link.unanswered < kMostStalled && is_fully_probed()) {
         rpc_.send(peer, ProbeAside{.is_echo = false, .padding = {padding}});
       }
+      if (link.unanswered > 1) rpc_.router().detours().search_again(peer);
       if (link.unanswered_aside) ++*link.unanswered_aside;
       if (link.catching_up > 0) --link.catching_up;
       ++link.unanswered;
@@ -315,9 +323,44 @@ void Prober::choose_links() {
   const std::vector<NodeId> watched =
       is_fully_probed() ? company_.members : sample_of(rpc_.self(), company_.voters);
   for (const NodeId peer : watched) links_[peer].watched = true;
+  // A whole sample may lie among a faulty minority, but hardly so many more.
+  const auto answers = [this](NodeId peer) {
+    return peer != rpc_.self() && links_[peer].unanswered <= 1;
+  };
+  if (!is_fully_probed() && std::ranges::count_if(watched, answers) <= 1) {
+    for (size_t i = 0; i < kFurtherPeers; ++i) {
+      const size_t seat = mix(rpc_.self() * kFurtherPeers + i) % company_.voters.size();
+      links_[company_.voters[seat]].watched = true;
+    }
+  }
   std::erase_if(links_, [&](const auto& link) {
     return link.first == rpc_.self() || !has(company_.members, link.first);
   });
+}
+
+// Full packets cost too much for every probe. So all links must pass one only when there is cause:
+// one has jammed lately or is silent, or this node has no work that would show a jam.
+void Prober::doubt_full_packets() {
+  if (company_.workers.empty()) return;
+  const auto is_late = [](const Link& link) { return link.unanswered > 1; };
+  const bool has_cause = jams_ != 0 || !has(company_.workers, rpc_.self()) ||
+                         std::ranges::any_of(links_ | std::views::values, is_late);
+  rpc_.router().detours().knock_with_full_packets(jams_ != 0);
+  if (!has_cause) rounds_without_doubt_ = 0;
+  if (!has_cause || rounds_without_doubt_-- > 0) return;
+  rounds_without_doubt_ = kProbeWindow;
+  for (Link& link : links_ | std::views::values) {
+    if (!link.padded_since) link.padded_since = rpc_.env().now();
+  }
+}
+
+bool Prober::goes_round_its_losses() const {
+  const auto links = links_ | std::views::values;
+  const auto is_open_loss = [this](const Link& link) {
+    return link.watched && !link.bypass && !is_silent(link) && lossy_rounds(link) >= kHeavyLoss;
+  };
+  return std::ranges::any_of(links, [](const Link& link) { return link.bypass.has_value(); }) &&
+         std::ranges::none_of(links, is_open_loss);
 }
 
 // After a partition most of a sample may be cut. So there, resends count only once the link has
@@ -339,8 +382,9 @@ bool Prober::is_detoured(NodeId peer) const {
 
 bool Prober::can_help(NodeId helper, const Link& lossy) const {
   const auto link = links_.find(helper);
-  return link != links_.end() && link->second.measured > kRoundsToTrustHelper &&
-         link->second.unanswered <= 1 && link->second.lossy.none() && !is_detoured(helper) &&
+  return rpc_.router().may_carry(helper) && link != links_.end() &&
+         link->second.measured > kRoundsToTrustHelper && link->second.unanswered <= 1 &&
+         link->second.lossy.none() && !is_detoured(helper) &&
          !has(lossy.peers_outlook.troubled, helper);
 }
 
@@ -388,10 +432,15 @@ void Prober::bypass_lossy_links() {
 void Prober::measure_loss() {
   for (int& rounds : std::views::values(resent_lately_)) --rounds;
   std::erase_if(resent_lately_, [](const auto& it) { return it.second == 0; });
+  for (uint32_t& rounds : std::views::values(breaks_)) rounds <<= 1;
+  std::erase_if(breaks_, [](const auto& it) { return it.second == 0; });
+  jams_ <<= 1;
   std::vector<const Link*> telling;
   for (const NodeId peer : company_.voters) {
     const auto [sent, resent, jammed, breaks] = rpc_.env().network().take_transmissions(peer);
     if (resent > 0) resent_lately_[peer] = kProbeWindow;
+    if (breaks > 0) breaks_[peer] |= 1;
+    jams_ |= jammed ? 1 : 0;
     const bool has_resent = resent * kTolerableResendOdds > sent;
     if (has_resent && !is_fully_probed() && !is_unreachable(peer) &&
         rpc_.last_heard(peer) + company_.silence > rpc_.env().now()) {
@@ -402,7 +451,7 @@ void Prober::measure_loss() {
       continue;
     Link& link = found->second;
     link.measured = std::min(link.measured + 1, kRoundsToTrustHelper + 1);
-    link.jammed |= jammed;
+    if (jammed && !link.padded_since) link.padded_since = rpc_.env().now();
     // TCP resends at ever longer gaps, so a link stays lossy until it answers.
     const bool lossy = has_resent || (link.lossy[0] && link.unanswered > 0);
     (link.lossy <<= 1)[0] = lossy;
@@ -427,6 +476,8 @@ void Prober::measure_loss() {
   const size_t excused =
       is_fully_probed() ? largest_minority(company_.voters.size()) : losses.size() / 2;
   loss_ = losses.empty() ? 0 : losses[std::min(excused, losses.size() - 1)];
+  const size_t watched = std::ranges::count_if(links_ | std::views::values, &Link::watched);
+  if (!is_fully_probed() && kLeastOddsOfAnswer * telling.size() < watched) loss_ = kProbeWindow;
 }
 
 }  // namespace tidecp::health

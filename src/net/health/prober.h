@@ -14,6 +14,9 @@ inline constexpr int kHeavyLoss = 5;
 // A deaf machine is reported once it has not been heard for this long.
 inline constexpr Duration kDeafness = 700ms;
 
+// By peer, in which of the latest 32 rounds a connection to it broke. The lowest bit is the newest.
+using Breaks = std::map<NodeId, uint32_t>;
+
 // The cluster as this node knows it. The lists ascend.
 struct Company {
   std::vector<NodeId> members;
@@ -65,8 +68,14 @@ class Prober {
   // Whether most of the peers that it reaches have fewer disputed links. A sample cannot tell.
   bool is_worse_linked_than_most() const;
 
-  // How often it had to resend, on more links than a faulty minority explains.
+  // How often it had to resend, on more links than a faulty minority explains. In a wide cluster it
+  // is the most there is if no peer answers.
   int loss() const { return loss_; }
+
+  // Whether helpers carry what its lossiest links would.
+  bool goes_round_its_losses() const;
+
+  const Breaks& breaks() const { return breaks_; }
 
   // How often it woke late, as a machine does that is starved or keeps pausing.
   int lateness() const { return woke_late_.count(); }
@@ -94,9 +103,9 @@ class Prober {
     bool accused = false;
     int followed_for = 0;  // Rounds for which it is probed beside the sample, to measure its loss.
     int measured = 0;      // Rounds in which that was done.
-    std::optional<NodeId> bypass;  // The helper by which all else goes round it.
-    bool jammed = false;           // A packet would not get through, and no probe has since.
-    bool is_suspect = true;        // No probe has been answered promptly since it was doubted.
+    std::optional<NodeId> bypass;      // The helper by which all else goes round it.
+    std::optional<Time> padded_since;  // Its probes fill a packet, until one such is answered.
+    bool is_suspect = true;            // No probe has been answered promptly since it was doubted.
     int unanswered = 0;
     std::optional<int> unanswered_aside;  // On the second lane, once that has answered.
     int catching_up = 0;                  // Rounds for which it is still reported as stalled.
@@ -117,6 +126,7 @@ class Prober {
   size_t turns() const;
   void probe_forever();
   void choose_links();
+  void doubt_full_packets();
   int lossy_rounds(const Link& link) const;
   void measure_loss();
   void follow(NodeId peer);
@@ -131,6 +141,9 @@ class Prober {
   Company company_;
   std::map<NodeId, Link> links_;
   std::map<NodeId, int> resent_lately_;  // By peer, for how many more rounds that counts.
+  Breaks breaks_;
+  uint64_t jams_ = 0;  // In which of the latest rounds any link was jammed.
+  int rounds_without_doubt_ = 0;
   Outlook outlook_;
   std::vector<NodeId> cut_off_from_;  // Too many voters, until any is heard after `cut_off_at_`.
   Time cut_off_at_;

@@ -23,6 +23,46 @@ class Disks : public Scenario {
   }
 };
 
+class StuckFile : public Scenario, public testing::WithParamInterface<const char*> {};
+
+TEST_P(StuckFile, KeepsNoLaterFileOfItsKindOnTheDisk) {
+  Plan plan = calm_plan(3);
+  plan.pause = 300ms;
+  plan.options.retain_seconds = 2 * 3600;
+  plan.options.engine.least_log_bytes = 30'000;
+  plan.options.engine.least_checkpoint_bytes = 20;
+  plan.options.engine.files = tiny_files();
+  plan.options.engine.files.unused_life = 1s;
+  plan.options.log.file_bytes = 1 << 10;
+  found(plan);
+  clients().start();
+  const auto files = [&] {
+    std::set<std::string> names;
+    for (const auto& [name, bytes] : drive(2).save()) {
+      if (name.starts_with(GetParam())) names.insert(name);
+    }
+    return names;
+  };
+  ASSERT_TRUE(world().run_until([&] { return !files().empty(); }, 5min, 100ms));
+  // Whichever order the files are removed in, one of these comes before most later ones.
+  std::set<std::string>& stuck = drive(2).conditions().stuck_files;
+  world().run_for(60s);
+  stuck = files();
+  world().run_for(60s);
+  std::set<std::string> later = files();
+  std::erase_if(later, [&](const std::string& name) { return stuck.contains(name); });
+  ASSERT_FALSE(later.empty());
+  const auto none_is_left_of = [&](const std::set<std::string>& some) {
+    return std::ranges::none_of(files(),
+                                [&](const std::string& name) { return some.contains(name); });
+  };
+  EXPECT_TRUE(world().run_until([&] { return none_is_left_of(later); }, 5min, 1s));
+  const std::set<std::string> mended = std::exchange(stuck, {});
+  EXPECT_TRUE(world().run_until([&] { return none_is_left_of(mended); }, 2min, 1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, StuckFile, testing::Values("log-", "object-", "cells-"));
+
 TEST_F(Disks, ReadErrorsInARecoveryLoseNothing) {
   found(2);
   world().run_for(20s);

@@ -72,6 +72,20 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
     for (const NodeId one : stopped) cluster().start(one);
   }
 
+  // After 20 s the sound nodes alone work, and versions come as promptly as with no fault.
+  void expect_the_old_pace(NodeId nodes, size_t faulty, const net::Topology& topology,
+                           absl::FunctionRef<void(NodeId, NodeId)> harm) {
+    found_under_load(nodes, topology);
+    const std::vector<NodeId> few = pick(faulty);
+    for (const NodeId one : few) {
+      for (const NodeId other : all_but({one})) harm(one, other);
+    }
+    world().run_for(20s);
+    const std::set<NodeId> sound = all_but(few);
+    EXPECT_TRUE(std::ranges::equal(*state().work.workers, sound));
+    EXPECT_LT(worst_wait(sound, 20s), 4s);
+  }
+
   static NodeId large() { return setting("TIDECP_NODES", 70); }
   static Duration large_limit() { return net::Topology().is_sparse(large()) ? 90s : 30s; }
 
@@ -98,6 +112,98 @@ TEST_P(Links, AMinorityLosesHalfItsPackets) { lose_packets_at_a_minority(0.5); }
 
 TEST_P(Links, ASoundLeaderStaysAmongLossyAndDeadNodes) { surround_the_leader(9, 1, 0.25); }
 TEST_P(Links, ASoundLeaderStaysAmongManyThatLoseNearlyHalf) { surround_the_leader(29, 7, 0.45); }
+
+TEST_P(Links, AMinorityWhoseConnectionsBreakIsLeftOutAtOnce) {
+  expect_the_old_pace(17, 8, {}, [&](NodeId one, NodeId other) {
+    world().fabric().break_connections(one, other, 0.02);
+  });
+}
+
+TEST_P(Links, SoIsOneSuchNode) {
+  expect_the_old_pace(9, 1, {}, [&](NodeId one, NodeId other) {
+    world().fabric().break_connections(one, other, 0.02);
+  });
+}
+
+TEST_P(Links, SoIsSuchAMinorityOfASparseCluster) {
+  expect_the_old_pace(
+      37, 12, {.most_watched = 16, .most_connected = 16},
+      [&](NodeId one, NodeId other) { world().fabric().break_connections(one, other, 0.02); });
+}
+
+TEST_P(Links, SoIsAMinorityOfAWideClusterThatPassesNoFullPacket) {
+  expect_the_old_pace(37, 18, {.most_watched = 16}, [&](NodeId one, NodeId other) {
+    world().fabric().limit_packets(one, other, 1400);
+  });
+}
+
+TEST_P(Links, OneResetOfEveryConnectionOfANodeBlamesNobody) {
+  found_under_load(9);
+  const NodeId node = pick(1).front();
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  for (const NodeId other : all_but({node})) world().fabric().break_connections(node, other, 1);
+  world().run_for(500ms);
+  world().fabric().heal();
+  EXPECT_LT(worst_wait(cluster().members(), 30s), 5s);
+  EXPECT_EQ(state().work.attempt, attempt);
+}
+
+TEST_P(Links, AWideClusterGoesRoundALinkThatIsCutWithinAnAttempt) {
+  found_under_load(36, {.most_watched = 16});
+  const NodeId leader = cluster().leader().value();
+  const NodeId one = (leader / 6 + 1) % 6 * 6 + 2;  // It shares a row of the grid with the next.
+  world().fabric().cut(one, one + 1);
+  if (GetParam() % 2 == 0) world().fabric().cut(one + 1, one);
+  EXPECT_LT(worst_wait(cluster().members(), 20s), 15s);
+  EXPECT_EQ(attempts_, 0);
+  EXPECT_GT(cluster().marks()[kDetoured], 0);
+}
+
+TEST_P(Links, ABarOutlastsAChangeOfLeader) {
+  found_under_load(7);
+  const NodeId leader = cluster().leader().value();
+  const NodeId barred = (leader + 1) % 7;
+  for (const NodeId other : all_but({barred})) world().fabric().lose_packets(barred, other, 0.1);
+  ASSERT_TRUE(world().run_until([&] { return cluster().marks()[kBarredForLoss] > 0; }, 2min));
+  world().fabric().heal();
+  world().run_for(3s);
+  cluster().stop(leader);
+  EXPECT_FALSE(world().run_until([&] { return state().is_worker(barred); }, 11s));
+  EXPECT_NE(cluster().leader().value(), barred);
+  cluster().start(leader);
+}
+
+TEST_P(Links, TheEndOfACutLinkThatIsLeftOutIsNotReadyAndStillTakesBatches) {
+  found_under_load(3);
+  const std::vector<NodeId> ends = pick(2);
+  world().fabric().cut(ends[0], ends[1]);
+  world().fabric().cut(ends[1], ends[0]);
+  world().run_for(20s);
+  for (const NodeId node : cluster().members()) {
+    cluster().ask(node, [&](node::Node& one) {
+      EXPECT_EQ(one.cluster().is_ready(), state().is_worker(node));
+    });
+    const bool reaches_leader = std::ranges::count(ends, node) == 0 || node == cluster().leader() ||
+                                std::ranges::count(ends, cluster().leader()) == 0;
+    const Time began = world().now();
+    if (reaches_leader) EXPECT_FALSE(clients().put(node, clients().new_batch("probe")).error);
+    EXPECT_LT(world().now() - began, 2s);
+  }
+  world().fabric().heal();
+}
+
+TEST_P(Links, ANodeThatLacksTwoLinksMakesWayForBothPeers) {
+  found_under_load(5);
+  const std::vector<NodeId> three = pick(3);
+  for (const NodeId other : {three[1], three[2]}) {
+    world().fabric().cut(three[0], other);
+    world().fabric().cut(other, three[0]);
+  }
+  world().run_for(40s);
+  EXPECT_TRUE(std::ranges::equal(*state().work.workers, all_but({three[0]})));
+  EXPECT_LT(worst_wait(all_but({three[0]}), 60s), 4s);
+  EXPECT_EQ(attempts_, 0);
+}
 
 TEST_P(Links, SlightLossEverywhereBlamesNobody) {
   found_under_load(9);

@@ -65,7 +65,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   static constexpr cp::UpdatePolicy kWaiting{
       .least_nonzeros = 0, .least_pieces = 0, .largest_batch = 100};
   static constexpr cp::UpdatePolicy kHuge{
-      .least_nonzeros = 0, .least_pieces = 0, .largest_batch = 2, .cheap_cells = 0};
+      .least_nonzeros = 0, .least_pieces = 0, .largest_batch = 2, .solve_after = 0.1};
   options.engine.update = std::array{&cp::kUpdatePolicy, &kWaiting, &kHuge}[mix(seed + 13) % 3];
   options.control.least_log_bytes = one_of(random, {1 << 10, 1 << 13, 1 << 20});
   if (mix(seed + 7) % 3 != 0) {

@@ -84,6 +84,26 @@ TEST_F(Restarts, ABusyProcessIsWaitedForLongerThanASilentOne) {
   EXPECT_EQ(state().work.attempt, attempt);
 }
 
+// Where a new attempt is cheaper than the wait, `Silent` holds instead.
+TEST_F(Restarts, APausedProcessIsWaitedForIfANewAttemptWouldTakeLonger) {
+  found(5);
+  for (const NodeId node : cluster().members()) cluster().machine(node).conditions().compute = 50ms;
+  const NodeId lost = (cluster().leader().value() + 2) % 5;
+  const Version version = state().latest_version();
+  cluster().stop(lost);
+  ASSERT_TRUE(world().run_until([&] { return state().latest_version() > version; }, 60s, 10ms));
+  for (const NodeId node : cluster().members()) cluster().machine(node).conditions() = {};
+  world().run_for(5s);
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  const NodeId node = (cluster().leader().value() + 1) % 5;
+  cluster().machine(node).pause();
+  world().run_for(1600ms);
+  cluster().machine(node).resume();
+  world().run_for(5s);
+  EXPECT_EQ(state().work.attempt, attempt);
+  cluster().start(lost);
+}
+
 class Silent : public Scenario, public testing::WithParamInterface<NodeId> {
  protected:
   // Their machines still answer. Returns how long the others took to go on without them.

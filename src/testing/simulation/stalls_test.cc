@@ -150,7 +150,7 @@ TEST_F(Stalls, AWorkerThatIsFarSlowerThanItsOnlyPeerTheRootIsCalledSlow) {
 }
 
 // journal/bugs/barred_holder_stops_versions.md
-TEST_F(Stalls, DISABLED_ASlowNodeThatAloneHoldsABatchCausesNoRefusal) {
+TEST_F(Stalls, ASlowNodeThatAloneHoldsABatchCausesNoRefusal) {
   slow_down_the_only_holder(1000);
   EXPECT_FALSE(world().run_until([&] { return !state().backlog.refusing.empty(); }, 10min))
       << state().backlog.refusing;
