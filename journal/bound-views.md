@@ -46,7 +46,9 @@ One node had 2,000 scans of 100 scattered hosts, half of them with three of nort
 
 ## Verdicts
 
-Making a finding `new` when it gains another site's host was the first plan. The ledger cannot read the table of networks, so it would have had to reset a verdict at every new public target of a customer's own scanner. A case now keeps the sites of whoever set its status, and the reader decides: others see that status only while the finding is all those sites'. A status from before protocol 9 has no sites, and holds for all.
+Making a finding `new` when it gains another site's host was the first plan. The ledger cannot read the table of networks, so it would have had to reset a verdict at every new public target of a customer's own scanner. A case now keeps the sites of whoever set its status, and the reader decides: others see that status only while the finding is all those sites'.
+
+A tester then showed that a `false` from before protocol 9, which has no author, still bound others. Judging all such verdicts as a customer's would have reopened every fleet that the operator had dismissed. So one becomes `new` only in a cluster that has bound analysts, when its finding gains a host and is not all of one `@SITE` at either end.
 
 ## Shared work
 

@@ -12,7 +12,7 @@ findings::Decision decision_of(const Call& call) {
   const Body& body = call.body();
   findings::Decision decision{.note = {call.caller().name, static_cast<uint64_t>(time(nullptr)),
                                        body.printable("note", kMaxNoteBytes, "\t\r\n")},
-                              .bound = {call.caller().sites}};
+                              .bound = {call.caller().sites, true}};
   if (const auto status = body.text("status")) decision.status = findings::status_named(*status);
   if (body.has("owner")) decision.owner = body.printable("owner", kMaxOwnerBytes, "");
   if (!decision.status && !decision.owner && decision.note.text.empty())

@@ -1,21 +1,25 @@
 """One customer does not harm another, and gets all of its own alerts."""
 
+import os
 import random
 import re
 import ssl
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 
-from promises.nemesis import eventually, kill, start
+from promises.nemesis import Cluster, eventually, kill, start
+from promises.transport import Transport
+from support.access import PREVIOUS
 from support.api import connect
 from support.browser import Browser
 from support.console import browser
 from support.customers import Customers, Row, beacon
-from support.trial import StartCluster, tidecp
+from support.trial import TIDECP, StartCluster, tidecp
+from support.upgrade import restart
 
 __all__ = ["browser"]
 
@@ -79,6 +83,26 @@ def test_a_sites_verdict_binds_nobody_else(world: Customers, site: str, caller: 
     assert statuses()["south"] == ["confirmed"] * len(south)
 
 
+@pytest.mark.previous
+def test_a_verdict_from_before_the_upgrade_binds_nobody_else(tmp_path: Path, held: ExitStack) -> None:
+    def start_previous(size: int, *flags: object, transport: Transport) -> Cluster:
+        cluster = held.enter_context(closing(Cluster(PREVIOUS, tmp_path / "cluster", size, flags, transport)))
+        cluster.up()
+        return cluster
+
+    world, servers = Customers(start_previous, tmp_path, TABLE), [f"203.0.113.{it}" for it in (1, 2, 3)]
+    world.send("north", [row for i, it in enumerate(servers) for row in beacon(f"10.1.0.{i}", it)])
+    paths = {it["dst"][0]: f"/v1/findings/{it['id']}" for it in world.findings()}
+    for path in paths.values():
+        world.get("north", path, {"status": "false"}, "PATCH")
+    restart(world.secured.cluster.nodes[0], TIDECP)
+    eventually("protocol 9", lambda: int(world.secured.cluster.describe().get("protocol", 0)) >= 9)
+    world.get("admin", paths[servers[2]], {"status": "false"}, "PATCH")
+    world.send("north", beacon("10.1.0.9", servers[0]))
+    world.send("south", beacon("10.2.0.1", servers[1]) + beacon("10.2.0.2", servers[2]))
+    assert {it["dst"][0]: it["status"] for it in world.findings()} == dict(zip(servers, ("false", "new", "false"), strict=True))
+
+
 def test_changes_at_once_do_not_pass_a_sites_share_of_known_good(start_cluster: StartCluster, tmp_path: Path) -> None:
     world = Customers(start_cluster, tmp_path, TABLE, nodes=3)
 
@@ -120,7 +144,14 @@ def test_a_query_with_many_tags_holds_up_nobody(world: Customers) -> None:
     world.send("north", beacon("10.1.0.1", "11.0.7.1"))
     world.findings()
     tags = [f"x{i}" for i in range(350_000)] + ["tag7"]
+
+    def processor_seconds() -> float:
+        fields = Path(f"/proc/{world.secured.cluster.nodes[0].pid}/stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+    before = processor_seconds()
     assert world.get("north", "/v1/query", {"tag": tags, "group_by": ["dst"]}, "POST")["rows"][0]["dst"] == "11.0.7.1"
+    assert processor_seconds() - before < 5
 
 
 def test_one_customer_cannot_take_all_threads_of_a_kind(world: Customers, held: ExitStack) -> None:

@@ -45,7 +45,7 @@ void State::on(const Entry& entry, const PackedSurvey& survey) {
   const Shared<findings::Book> before = findings.book;
   findings.apply(entry, survey);
   if (roster.protocol() < kLevel7 || survey.attempt != work.attempt) return;
-  triage.reopen(*before, survey.update);
+  triage.reopen(*this, *before, survey.update);
   triage.hand_on(*findings.book, first_id, roster.protocol());
 }
 

@@ -57,6 +57,26 @@ bool is_return(const Finding& before, const Finding& now) {
   return meet(before, now) && !(holds_its_cells && is_another_attack(before, now));
 }
 
+// Whether it has gained a host, unless all of one end are still of one @SITE.
+bool may_reach_others(const Finding& before, const Finding& now) {
+  const auto is_of_one_site = [](const findings::Networks& hosts) {
+    const uint64_t site = flows::site_of(hosts.ranges().front().first);
+    return site != 0 && std::ranges::all_of(hosts.ranges(), [&](auto it) {
+             return flows::site_of(it.first) == site && flows::site_of(it.last) == site;
+           });
+  };
+  return !is_of_one_site(sources_of(now)) && !is_of_one_site(destinations_of(now)) &&
+         count_new(findings::all_sources_of, before, now, 1) +
+                 count_new(findings::all_destinations_of, before, now, 1) > 0;
+}
+
+bool has_bound_analysts(const State& state) {
+  return state.roster.protocol() >= kLevel9 &&
+         std::ranges::any_of(std::views::values(*state.tokens.named), [](const access::Token& it) {
+           return it.role == access::Role::kAnalyst && !it.sites.empty();
+         });
+}
+
 Case reopened(Case it) {
   if (it.status == findings::Status::kFalse) it.status = findings::Status::kNew;
   return it;
@@ -138,7 +158,7 @@ void TriageBook::apply(const Entry& entry, const Judge& judge) {
   cases = Shared(std::move(next));
 }
 
-void TriageBook::reopen(const findings::Book& book, const findings::Update& update) {
+void TriageBook::reopen(const State& state, const findings::Book& book, const findings::Update& update) {
   std::vector<const Packed*> doubted;
   std::map<Subject, std::vector<const Packed*>> earlier;  // Of those that grow under a copy.
   std::vector<const Packed*> grown;
@@ -148,7 +168,10 @@ void TriageBook::reopen(const findings::Book& book, const findings::Update& upda
     if (last == nullptr || old.status != findings::Status::kFalse) continue;
     const bool is_running = last->is_current() && !last->finding.unpack().standing.matched_bin;
     const auto differs = is_running ? turns_elsewhere : is_another_attack;
-    if (differs(last->finding.unpack(), finding.unpack())) {
+    const Finding before = last->finding.unpack();
+    const Finding now = finding.unpack();
+    if (differs(before, now) || (!old.sites.knows_status && may_reach_others(before, now) &&
+                                 has_bound_analysts(state))) {
       doubted.push_back(&finding);
     } else if (old.changed == kTimeOfCopy && !growth.empty()) {
       earlier[finding.subject()];

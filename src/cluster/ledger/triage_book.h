@@ -22,8 +22,8 @@ struct TriageBook {
   void apply(const Entry& entry, const Judge& judge);
 
   // Takes `false` from each ended finding that this update of the book brings back with other
-  // targets.
-  void reopen(const findings::Book& book, const findings::Update& update);
+  // targets, and from each that may be passing beyond the customer who said so before protocol 9.
+  void reopen(const State& state, const findings::Book& book, const findings::Update& update);
 
   // Gives each finding from that id on a copy of the case of the one whose return it is. Below
   // protocol 9 only the last of a subject gets one.

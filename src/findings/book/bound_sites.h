@@ -18,16 +18,17 @@ inline bool share_a_site(const SiteNames& some, const SiteNames& others) {
 // A token that is bound to sites gets one part in so many of what all share.
 inline constexpr size_t kShareOneIn = 8;
 
-// The sites of the token that asks for a change, as the last field of its record. Records have them
-// from protocol 9 on, and they take no byte for a token that is not bound.
+// The sites of the token that asks for a change, as the last field of its record. Records state
+// them from protocol 9 on, even if there are none.
 struct BoundSites {
   SiteNames names;
+  bool are_stated = false;
 
   void write(wire::Writer& writer) const {
-    if (!names.empty()) writer.put(names);
+    if (are_stated) writer.put(names);
   }
   static BoundSites read(wire::Reader& reader) {
-    return {reader.get<wire::Added<SiteNames>>().value};
+    return reader.rest().empty() ? BoundSites() : BoundSites{reader.get<SiteNames>(), true};
   }
 };
 

@@ -114,6 +114,7 @@ bool Triage::record(const Subject& key, const Decision& decision, const Limits& 
   const Case& old = of(key);
   Case next = old;
   if (decision.status) std::tie(next.status, next.sites.status) = std::tie(*decision.status, sites);
+  if (decision.status) next.sites.knows_status = decision.bound.are_stated;
   if (decision.owner) std::tie(next.owner, next.sites.owner) = std::tie(*decision.owner, sites);
   next.changed = decision.note.time;
   if (!next.shows(decision)) {
