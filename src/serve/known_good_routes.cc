@@ -171,8 +171,10 @@ void get_list(const Services& services, Call& call) {
 
 void change_list(const Services& services, Call& call) {
   const auto now = static_cast<uint64_t>(time(nullptr));
-  findings::KnownGoodChange change{
-      entries_of(call, "add", now), entries_of(call, "remove", now), now, {call.caller().sites, true}};
+  findings::KnownGoodChange change{entries_of(call, "add", now),
+                                   entries_of(call, "remove", now),
+                                   now,
+                                   {call.caller().sites, true}};
   if (change.empty()) {
     throw Error(Code::kInvalid,
                 "give the change as ?add=A,B&remove=C, or as a JSON body with add or remove");

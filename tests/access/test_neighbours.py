@@ -85,8 +85,9 @@ def test_a_sites_verdict_binds_nobody_else(world: Customers, site: str, caller: 
 
 @pytest.mark.previous
 def test_a_verdict_from_before_the_upgrade_binds_nobody_else(tmp_path: Path, held: ExitStack) -> None:
-    def start_previous(size: int, *flags: object, transport: Transport) -> Cluster:
-        cluster = held.enter_context(closing(Cluster(PREVIOUS, tmp_path / "cluster", size, flags, transport)))
+    def start_previous(size: int, *flags: object, rank: int = 2, transport: Transport | None = None) -> Cluster:
+        cluster = Cluster(PREVIOUS, tmp_path / "cluster", size, ("--rank", rank, *flags), transport or Transport())
+        held.enter_context(closing(cluster))
         cluster.up()
         return cluster
 
@@ -100,7 +101,9 @@ def test_a_verdict_from_before_the_upgrade_binds_nobody_else(tmp_path: Path, hel
     world.get("admin", paths[servers[2]], {"status": "false"}, "PATCH")
     world.send("north", beacon("10.1.0.9", servers[0]))
     world.send("south", beacon("10.2.0.1", servers[1]) + beacon("10.2.0.2", servers[2]))
-    assert {it["dst"][0]: it["status"] for it in world.findings()} == dict(zip(servers, ("false", "new", "false"), strict=True))
+    assert {it["dst"][0]: it["status"] for it in world.findings()} == dict(
+        zip(servers, ("false", "new", "false"), strict=True)
+    )
 
 
 def test_changes_at_once_do_not_pass_a_sites_share_of_known_good(start_cluster: StartCluster, tmp_path: Path) -> None:

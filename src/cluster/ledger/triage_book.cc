@@ -67,7 +67,8 @@ bool may_reach_others(const Finding& before, const Finding& now) {
   };
   return !is_of_one_site(sources_of(now)) && !is_of_one_site(destinations_of(now)) &&
          count_new(findings::all_sources_of, before, now, 1) +
-                 count_new(findings::all_destinations_of, before, now, 1) > 0;
+                 count_new(findings::all_destinations_of, before, now, 1) >
+             0;
 }
 
 bool has_bound_analysts(const State& state) {
@@ -158,7 +159,8 @@ void TriageBook::apply(const Entry& entry, const Judge& judge) {
   cases = Shared(std::move(next));
 }
 
-void TriageBook::reopen(const State& state, const findings::Book& book, const findings::Update& update) {
+void TriageBook::reopen(const State& state, const findings::Book& book,
+                        const findings::Update& update) {
   std::vector<const Packed*> doubted;
   std::map<Subject, std::vector<const Packed*>> earlier;  // Of those that grow under a copy.
   std::vector<const Packed*> grown;
@@ -170,8 +172,8 @@ void TriageBook::reopen(const State& state, const findings::Book& book, const fi
     const auto differs = is_running ? turns_elsewhere : is_another_attack;
     const Finding before = last->finding.unpack();
     const Finding now = finding.unpack();
-    if (differs(before, now) || (!old.sites.knows_status && may_reach_others(before, now) &&
-                                 has_bound_analysts(state))) {
+    if (differs(before, now) ||
+        (!old.sites.knows_status && may_reach_others(before, now) && has_bound_analysts(state))) {
       doubted.push_back(&finding);
     } else if (old.changed == kTimeOfCopy && !growth.empty()) {
       earlier[finding.subject()];

@@ -40,7 +40,7 @@ struct Authorship {
   SiteNames status;
   SiteNames owner;
   std::map<uint64_t, SiteNames> notes;  // By a note's place.
-  bool knows_status = false;  // Otherwise anyone may have set it.
+  bool knows_status = false;            // Otherwise anyone may have set it.
 
   bool operator==(const Authorship&) const = default;
 };
