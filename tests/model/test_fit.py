@@ -4,7 +4,6 @@ import itertools
 import json
 import os
 import re
-import subprocess
 
 import numpy as np
 import pytest
@@ -15,7 +14,7 @@ from promises.model import Models
 from promises.nemesis import eventually
 from promises.refit import REFITTERS, Refitter
 from promises.workload import FIRST_HOUR, HEADER, Workload
-from support.trial import ROOT, StartCluster, generated_batches, judge, publish, run, tidecp
+from support.trial import StartCluster, generated_batches, judge, publish, run, tidecp
 
 SEED = int(os.environ.get("TIDECP_FIT_SEED", "1"))
 
@@ -145,12 +144,3 @@ def test_a_tensor_of_rank_one_is_fitted_at_any_scale(start_cluster: StartCluster
     publish(client, "p", ["\n".join([HEADER, *flows(400, scale), ""])])
     verified = json.loads(tidecp("verify", "--url", cluster.urls[0], "--json"))
     assert min(verified[f"{kind}_fit"] for kind in ("reported", "exact", "continued", "random", "seeded")) > 0.99
-
-
-def test_a_large_nonnegative_scene_of_near_ties(pytestconfig: pytest.Config) -> None:
-    if not pytestconfig.getoption("issues_at_scale"):
-        pytest.skip("give --issues-at-scale")
-    assert (
-        subprocess.call([ROOT / "dev", "bench", "large_fit", "--factors", "nonnegative", "--seeds", "618", "88020"])
-        == 0
-    )

@@ -40,7 +40,10 @@ class Part:
             gains = np.bincount(patterns, self.values**2)
         else:
             gains = np.array([self._rank_one(patterns == it) for it in np.flatnonzero(np.bincount(patterns))])
-        return dict(enumerate(np.cumsum(np.sort(gains)[::-1][:most]).tolist(), 1))
+        options = dict(enumerate(np.cumsum(np.sort(gains)[::-1][:most]).tolist(), 1))
+        if self.island.kind == "drift":
+            options[1] = max(options[1], self._rank_one(patterns >= 0))
+        return options
 
     def refitted(self, factors: str, rank: int, starts: int) -> float:
         labels, index = zip(*(np.unique(mode, return_inverse=True) for mode in self.cells), strict=True)

@@ -16,7 +16,6 @@ Cells = NDArray[np.int32]  # Modes x cells, as places in an island's labels.
 
 FIRST_BIN = 1_704_067_200  # Even 2,000 hours from here are in the past.
 LOAD_BATCH = 500_000
-FEED_BATCHES = 60
 PORTS = 65_000
 SHAPES = ("sweep", "flood", "port scan", "burst", "community", "drift", "crossing")  # Of the light patterns.
 
@@ -56,7 +55,7 @@ def _block(*sides: int) -> Cells:
 class Scene:
     """About `cells` cells: a load of the older ones, and then a feed."""
 
-    def __init__(self, seed: int, cells: int) -> None:
+    def __init__(self, seed: int, cells: int, feed_batches: int = 60) -> None:
         self.seed = seed
         rng = self._rng = np.random.default_rng(seed)
         self.bins = round(self._spread(24, 2000))
@@ -70,10 +69,10 @@ class Scene:
         self._late = float(rng.choice([0, 0.02, 0.2]))  # The share of rows that come up to a third of the bins late.
         self._next_source = 10 << 24
         self.islands = list(self._draw_islands(cells))
-        self.cuts, self.loaded = self._cut(loaded_share=rng.uniform(0.55, 0.85))
+        self.cuts, self.loaded = self._cut(rng.uniform(0.55, 0.85), feed_batches)
 
         # Before which batches a node is killed, and which node.
-        killings = rng.choice(FEED_BATCHES // 5, rng.choice([0, 0, 1, 3]), replace=False)
+        killings = rng.choice(feed_batches // 5, rng.choice([0, 0, 1, 3]), replace=False)
         self.kills = {self.loaded + 5 * int(at): int(rng.integers(self.nodes)) for at in killings}
 
     def __str__(self) -> str:
@@ -106,14 +105,14 @@ class Scene:
         """Each factor of ten is as likely."""
         return math.exp(self._rng.uniform(math.log(least), math.log(most)))
 
-    def _cut(self, loaded_share: float) -> tuple[list[float], int]:
+    def _cut(self, loaded_share: float, feed_batches: int) -> tuple[list[float], int]:
         """The times between the batches, and how many batches the load has."""
         edges = np.linspace(0, self.bins, 200_001, dtype=np.float32)
         sent = np.zeros(len(edges), np.int64)
         for island in self.islands:
             sent += np.searchsorted(island.row_times, edges) * island.copies
         load = np.arange(0, loaded_share * sent[-1], LOAD_BATCH)
-        steps = max(FEED_BATCHES, int((1 - loaded_share) * sent[-1] / LOAD_BATCH))
+        steps = max(feed_batches, int((1 - loaded_share) * sent[-1] / LOAD_BATCH))
         feed = np.linspace(loaded_share * sent[-1], sent[-1], steps, endpoint=False)
         return [*edges[np.searchsorted(sent, np.concatenate([load, feed]))].tolist(), math.inf], len(load)
 
