@@ -142,7 +142,7 @@ class Refits:
     def _shared(self, part: Part, others: Floats) -> Options:
         """They can use any number of components. Single starts show roughly how many they should get."""
         factors, rank = self._scene.factors, self._scene.rank
-        widths = sorted({3, rank // 2, rank})
+        widths = sorted({1, 2, 3, rank // 2, rank})
         rough = {width: part.refitted(factors, width, 1) for width in widths}
         totals = np.interp(np.arange(rank + 1), [0, *widths], [0, *rough.values()]) + others[::-1]
         width = max(int(totals.argmax()), 1)
