@@ -47,7 +47,8 @@ void Collector::add(const Block& block, Marks cells, const Column* before, const
     Marks unsure = unsure_->passing(block);
     unsure &= cells;
     unsure.for_each([&](size_t i) {
-      hold(block, i, {before != nullptr ? before->count(i) : 0, after.count(i), 0, true});
+      const double old = before != nullptr ? before->count(i) : 0;
+      hold(block, i, {old, after.count(i), (after.count(i) != 0) - (old != 0), true});
       cells.words[i / 64] ^= uint64_t{1} << i % 64;
     });
   }
@@ -141,7 +142,7 @@ void Collector::flush() {
     Sum& sum = is_unsure ? total->unsure : total->count;
     sum.add(after);
     if (before != 0) sum.add(-before);
-    total->cells += cells;
+    (is_unsure ? total->unsure_cells : total->cells) += cells;
   }
 }
 

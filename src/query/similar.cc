@@ -23,7 +23,7 @@ using flows::kSrc;
 
 constexpr size_t kMostOwnCells = 20'000;  // Those with the most flows.
 constexpr size_t kLeastNetworkHosts = 8;
-constexpr size_t kMostNetworks = 4;  // Each costs a pass over the cells.
+constexpr size_t kMostNetworkPasses = 4;
 constexpr size_t kMostCandidates = 2000;
 constexpr size_t kMostShared = 3;
 
@@ -52,7 +52,11 @@ KeyRange network_of(Key host) {
   return {{host.high, host.low & ~free_bits}, {host.high, host.low | free_bits}};
 }
 
+using Place = std::pair<Key, Key>;  // The start of a network, and a port.
+
 KeyRanges only(Key key) { return {{key, key}}; }
+KeyRanges any() { return {{Key(), Key{UINT64_MAX, UINT64_MAX}}}; }
+Box box_of(const Target& network) { return {any(), {network.hosts}, only(*network.port), any()}; }
 
 // How a source's flows on one target are spread over the labels of one mode.
 class Spread {
@@ -166,7 +170,7 @@ class Search {
     if (most == 0) return counts;
     const Query query = where(mode, KeyRanges(std::move(hosts)), {static_cast<uint8_t>(mode)});
     ask_({query, Order::kLabels, most}).page(0, most).for_each([&](auto keys, const Total& total) {
-      counts[keys[0]] = std::max<int64_t>(total.cells, 1);
+      counts[keys[0]] = std::max<int64_t>(total.all_cells(), 1);
     });
     return counts;
   }
@@ -185,22 +189,49 @@ class Search {
     return destination == destinations_.end() ? std::nullopt : std::optional(destination->second);
   }
 
-  // Bots that share out a network have no destination in common.
+  // The cells of all sources on each of these networks, which ascend. One pass counts them all,
+  // unless they have too many hosts. The next then goes on from the network at which that stopped,
+  // or from the one after it if that alone had too many.
+  std::map<Place, uint64_t> count_networks(std::span<const Target> networks) const {
+    const uint64_t most_rows = budget_ / 2 + 1;
+    std::map<Place, uint64_t> counts;
+    for (size_t pass = 0; pass < kMostNetworkPasses && !networks.empty(); ++pass) {
+      std::vector<Box> boxes;
+      for (const Target& it : networks) boxes.push_back(box_of(it));
+      Query query = scope_;
+      query.group_by = {kDst, kPort};
+      keep_to(std::move(boxes), kHour + 1, query);
+      const Result rows = ask_({std::move(query), Order::kLabels, most_rows});
+      rows.page(0, rows.size()).for_each([&](auto keys, const Total& total) {
+        counts[{network_of(keys[0]).first, keys[1]}] += total.all_cells();
+      });
+      if (rows.size() < most_rows) break;
+      const Key last = counts.rbegin()->first.first;
+      counts.erase(counts.lower_bound({last, Key()}), counts.end());
+      const auto start_of = [](const Target& it) { return it.hosts.first; };
+      const auto [first, end] = std::ranges::equal_range(networks, last, {}, start_of);
+      networks = {first == networks.begin() ? end : first, networks.end()};
+    }
+    return counts;
+  }
+
+  // Bots that share out a network have no destination in common. The widest come first.
   void choose_networks() {
-    std::map<std::pair<Key, Key>, std::set<Key>> called;
+    std::map<Place, std::set<Key>> called;
     for (const Cell& cell : own_) called[{network_of(cell.dst).first, cell.port}].insert(cell.dst);
-    std::vector<std::pair<size_t, Target>> wide;
+    std::vector<Target> wide;
     for (const auto& [where, hosts] : called) {
       if (hosts.size() >= kLeastNetworkHosts)
-        wide.emplace_back(hosts.size(), Target{network_of(*hosts.begin()), where.second});
+        wide.push_back({network_of(*hosts.begin()), where.second});
     }
-    std::ranges::stable_sort(wide, std::greater(), &std::pair<size_t, Target>::first);
-    for (const Target& target : wide | std::views::values | std::views::take(kMostNetworks)) {
-      Query query = where(kDst, {target.hosts}, {kPort});
-      query.narrow(kPort, only(*target.port));
-      ask_({query, Order::kLabels, 1}).page(0, 1).for_each([&](auto, const Total& total) {
-        if (chosen_cells_ + total.cells <= budget_ / 2) add_feature(target, total.cells);
-      });
+    const std::map<Place, uint64_t> counts = count_networks(wide);
+    const auto place_of = [](const Target& it) { return Place(it.hosts.first, *it.port); };
+    std::ranges::stable_sort(wide, std::greater(),
+                             [&](const Target& it) { return called.at(place_of(it)).size(); });
+    for (const Target& target : wide) {
+      const auto cells = counts.find(place_of(target));
+      if (cells != counts.end() && chosen_cells_ + cells->second <= budget_ / 2)
+        add_feature(target, cells->second);
     }
   }
 
@@ -225,12 +256,11 @@ class Search {
 
   // In the order of their sources.
   Result read_targets() const {
-    const KeyRanges any{{Key(), Key{UINT64_MAX, UINT64_MAX}}};
     std::vector<Box> boxes;
     std::vector<KeyRange> destinations;
     for (const Feature& feature : features_) {
-      const auto& [hosts, port] = feature.target;
-      port ? boxes.push_back({any, {hosts}, only(*port), any}) : destinations.push_back(hosts);
+      const Target& it = feature.target;
+      it.port ? boxes.push_back(box_of(it)) : destinations.push_back(it.hosts);
     }
     const KeyRanges hosts(std::move(destinations));
     Query query = scope_;
@@ -238,7 +268,7 @@ class Search {
     if (boxes.empty()) {
       query.narrow(kDst, hosts);
     } else {
-      if (!hosts.all().empty()) boxes.push_back({any, hosts, any, any});
+      if (!hosts.all().empty()) boxes.push_back({any(), hosts, any(), any()});
       keep_to(std::move(boxes), kHour + 1, query);
     }
     return ask_({std::move(query), Order::kLabels, budget_, chosen_cells_});
@@ -329,7 +359,7 @@ class Search {
   std::vector<Cell> own_;
   std::vector<Feature> features_;
   uint64_t chosen_cells_ = 0;
-  absl::flat_hash_map<std::pair<Key, Key>, size_t> networks_;  // Places among the features.
+  absl::flat_hash_map<Place, size_t> networks_;  // Places among the features.
   absl::flat_hash_map<Key, size_t> destinations_;
 };
 

@@ -86,6 +86,15 @@ def test_a_scanner_is_excused_only_for_its_own_job(start_cluster: StartCluster) 
     await_findings(cluster, ("host_scan", 1, 100, [445]))
 
 
+def test_an_excused_sweep_does_not_outvote_a_scattered_scan(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1)
+    tidecp("known-good", "--url", cluster.urls[0], "--add", SCANNER, "--peer", "10.1.0.0/16", "--port", 22)
+    scattered = "".join(f"{SCANNER},10.{2 + it}.7.7,445,{FIRST_HOUR},1\n" for it in range(100))
+    rows = "".join(sweep(f"10.1.{it}", 22) for it in range(4)) + scattered
+    latest(cluster, put(cluster, "p/0", rows).json()["version"])
+    await_findings(cluster, ("host_scan", 1, 100, [445]))
+
+
 def test_a_finding_comes_back_when_its_entry_ends_on_an_idle_cluster(start_cluster: StartCluster) -> None:
     cluster = start_cluster(1)
     client = Client(cluster.urls)

@@ -130,3 +130,26 @@ def test_each_answer_is_of_one_version_while_batches_come_and_a_node_fails(start
             assert [it["score"] for it in feed.client.similar(BOTS[0])] in ([], [pytest.approx(1)])
         sending.result()
     assert [it["label"] for it in feed.client.similar(BOTS[0])] == [BOTS[1]]
+
+
+def test_unsure_rows_count_as_sure_ones_do(start_cluster: StartCluster) -> None:
+    draw = random.Random(2)
+    rows = office() + shared_scan(SCANNERS, "10.2", 22)
+    scores = []
+    for share in 0, 0.5:
+        feed = Feed(start_cluster(1, rank=2))
+        unsure = {it for it in (*DESKS, *SCANNERS, PROXY) if draw.random() < share} | ({BOTS[0]} if share else set())
+        lines = (f"{a},{b},{port + 65536 * (a in unsure)},{START + 3600 * hour},{n}\n" for a, b, port, hour, n in rows)
+        latest(feed.cluster, put(feed.cluster, "rows/0?unsure=true", "".join(lines)).json()["version"])
+        scores.append([feed.client.similar(it, top=50) for it in (BOTS[0], SCANNERS[0])])
+    assert scores[0] == scores[1]
+
+
+def test_a_fellow_is_found_in_any_of_a_bots_networks(start_cluster: StartCluster) -> None:
+    """The first network has too many hosts to be read."""
+    feed, bot = Feed(start_cluster(1, "--memory-limit-mb", 400, rank=2)), "198.51.100.200"
+    feed.send((f"192.0.2.{i % 200}", f"10.0.{i >> 8}.{i & 255}", 22, 2, 1) for i in range(30_000))
+    feed.send((bot, f"10.{network}.0.{i}", 22, 2, 1) for network in range(13) for i in range(40 - network))
+    feed.send((it, f"10.{network}.1.{i}", 22, 2, 1) for network, it in enumerate(SCANNERS, 1) for i in range(30))
+    settle(feed)
+    assert {it["label"] for it in feed.client.similar(bot, top=100)} >= set(SCANNERS)

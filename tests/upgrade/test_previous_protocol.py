@@ -7,7 +7,7 @@ from promises.nemesis import Node, eventually, kill, start
 from promises.workload import FIRST_HOUR, HEADER
 from support.machines import Machines
 from support.memory import hosts
-from support.trial import TIDECP, publish
+from support.trial import TIDECP, publish, tidecp
 from support.upgrade import PREVIOUS, found, upgrade
 from support.upgrade import machines as machines
 
@@ -73,3 +73,14 @@ def test_hide_gives_one_answer_in_mid_upgrade(machines: Machines) -> None:
         return [it["counts"]["ports"] for it in reply.json().get("findings", [])]
 
     assert eventually("the scan", lambda: ports_at(nodes[0])) == eventually("the scan", lambda: ports_at(nodes[2]))
+
+
+@pytest.mark.previous
+@pytest.mark.parametrize("upgraded", [1, 2])
+def test_each_release_reads_the_unsure_sums_of_the_other(machines: Machines, upgraded: int) -> None:
+    nodes = found(machines, [TIDECP] * upgraded + [PREVIOUS] * (3 - upgraded))
+    rows = "".join(f"10.0.0.{it},10.0.1.1,{65536 + it},{FIRST_HOUR},2\n" for it in range(100))
+    url = f"{nodes[0].url}/v1/batches/p/0?unsure=true"
+    eventually("the batch", lambda: machines.transport.request("PUT", url, f"{HEADER}\n{rows}").status == 200)
+    for node in nodes:
+        assert tidecp("query", "--url", node.url, "--group-by", "src", "--csv").count(",0,0,2\n") == 100

@@ -35,8 +35,8 @@ class Tallier {
     for (size_t i = 0; i < hosts.size(); ++i) {
       const Fibre& fibre = bundle.fibres[i];
       const Endpoint end{hosts[i], bundle.port_of(fibre)};
-      ++tally_.counts.fibres_by_site[site_of(bundle.source, end.host)];
       if (has_scopes && terms_.known_good.covers(bundle.source, end.host, end.port)) continue;
+      ++tally_.counts.fibres_by_site[site_of(bundle.source, end.host)];
       if (targets_.destinations.contains(end.host)) add_to_victim(end, fibre);
       if (targets_.has_probe(end.host, end.port)) add_on_port(bundle.source, end, fibre);
     }
