@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "engine/attempt/tasks.h"
+#include "serve/limits.h"
 
 namespace tidecp::node {
 namespace {
@@ -76,7 +77,7 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
       try {
         return gather(least, plan, order, effort);
       } catch (const Error& error) {
-        if (error.code() != Code::kTooLarge || !limit) throw;
+        if (error.code() != Code::kTooLarge || !limit || *limit > policy().most_rows) throw;
       }
       first_rows = std::max(*limit, std::min(kUsualRows, policy().most_rows / 4));
       return gather(least, plan, order, effort, first_rows);
@@ -95,7 +96,7 @@ serve::Answer QueryService::ask(std::shared_ptr<const serve::View> least, const 
               .is_whole = is_whole};
     env_.locked([&]() LOCKED {
       const uint64_t id = env_.random();
-      answer = page_of(kept, id, 0, limit.value_or(kUsualRows));
+      answer = page_of(kept, id, 0, std::min(limit.value_or(kUsualRows), serve::kMaxCells));
       if (answer.next) kept_.put(id, std::move(kept));
     });
   };
@@ -128,7 +129,9 @@ serve::SimilarHosts QueryService::similar(std::shared_ptr<const serve::View> lea
                                           const Plan& plan, Key host, size_t top,
                                           const Abandoned& is_abandoned) {
   serve::SimilarHosts result;
-  const auto search = [&](const query::Query& scope, query::Ask ask) {
+  const bool is_upgraded = locked(env_, [&]() LOCKED { return state_.roster.protocol() >= kLevel9; });
+  const auto search = [&](query::Query scope, query::Ask ask) {
+    scope.counts_unsure_cells = is_upgraded;
     result.hosts = query::find_similar(host, top, scope, ask, policy());
   };
   const auto work = [&](size_t) {

@@ -48,7 +48,8 @@ void Collector::add(const Block& block, Marks cells, const Column* before, const
     unsure &= cells;
     unsure.for_each([&](size_t i) {
       const double old = before != nullptr ? before->count(i) : 0;
-      hold(block, i, {old, after.count(i), (after.count(i) != 0) - (old != 0), true});
+      const int change = (after.count(i) != 0) - (old != 0);
+      hold(block, i, {old, after.count(i), sink_.query.counts_unsure_cells ? change : 0, true});
       cells.words[i / 64] ^= uint64_t{1} << i % 64;
     });
   }
@@ -142,7 +143,7 @@ void Collector::flush() {
     Sum& sum = is_unsure ? total->unsure : total->count;
     sum.add(after);
     if (before != 0) sum.add(-before);
-    (is_unsure ? total->unsure_cells : total->cells) += cells;
+    total->cells += cells;
   }
 }
 

@@ -47,8 +47,11 @@ void scan(history::Archive& archive, std::span<const HistoryPart> parts, const Q
       std::array<Key, kMaxModes> cell;
       for (size_t i = 0; i < cells.size(); ++i) {
         for (const uint8_t mode : sink.needed) cell[mode] = cells.keys[mode][i];
-        if (Total* total = sink.total_of(cell, slot))
-          total->add_cell(cells.counts[i], flows::is_unsure(cells.keys[flows::kPort][i]));
+        Total* const total = sink.total_of(cell, slot);
+        if (total == nullptr) continue;
+        const bool is_unsure = flows::is_unsure(cells.keys[flows::kPort][i]);
+        total->add_cell(cells.counts[i], is_unsure);
+        total->cells += is_unsure && query.counts_unsure_cells && cells.counts[i] != 0;
       }
       pause();
       return true;

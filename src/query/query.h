@@ -13,17 +13,9 @@ namespace tidecp::query {
 // The cells whose key in each mode is in that mode's set.
 using Box = std::vector<flows::KeyRanges>;
 
-// A cell's source or its destination must lie in each of these. They are sent from protocol 8 on,
-// and take no byte if there are none.
+// A cell's source or its destination must lie in each of these.
 struct Ends {
   std::vector<flows::KeyRanges> sets;
-
-  void write(wire::Writer& writer) const {
-    if (!sets.empty()) writer.put(sets);
-  }
-  static Ends read(wire::Reader& reader) {
-    return {reader.get<wire::Added<std::vector<flows::KeyRanges>>>().value};
-  }
 };
 
 // Asks for the cells whose key in each mode is in that mode's set, summed over the modes that
@@ -35,6 +27,10 @@ struct Query {
   std::optional<std::vector<Box>> boxes;  // A cell must also lie in one of these.
   std::vector<uint8_t> group_by;          // A row has its keys in this order.
   Ends ends;
+  bool counts_unsure_cells = false;  // Among a row's `cells`. It may be set from level 9 on.
+
+  void write(wire::Writer& writer) const;
+  static Query read(wire::Reader& reader);
 
   // Allows only those of a mode's keys that are also in the set.
   void narrow(int mode, const flows::KeyRanges& set);

@@ -4,8 +4,8 @@
 
 namespace tidecp::query {
 
-// The rows with an unsure sum are listed last, if there are any. Release 0.8.0 passes over their
-// numbers of cells, and sends none.
+// The rows with an unsure sum are listed last, and only if there are any. So a cluster below
+// protocol 8, which has none, sends what its earlier nodes read.
 void Rows::write(wire::Writer& writer) const {
   writer.put(width_);
   writer.varint(size());
@@ -23,10 +23,6 @@ void Rows::write(wire::Writer& writer) const {
   if (with_unsure.empty()) return;
   writer.put(with_unsure);
   for (const uint64_t row : with_unsure) writer.put(totals_[row].unsure);
-  std::vector<int64_t> unsure_cells;
-  unsure_cells.reserve(with_unsure.size());
-  for (const uint64_t row : with_unsure) unsure_cells.push_back(totals_[row].unsure_cells);
-  writer.put(unsure_cells);
 }
 
 Rows Rows::read(wire::Reader& reader) {
@@ -44,15 +40,10 @@ Rows Rows::read(wire::Reader& reader) {
     for (size_t row = 0; row < rows.size(); ++row)
       rows.keys_[row * rows.width_ + place] = column[row];
   }
-  const std::vector with_unsure = reader.get<wire::Added<std::vector<uint64_t>>>().value;
-  for (const uint64_t row : with_unsure) {
+  for (const uint64_t row : reader.get<wire::Added<std::vector<uint64_t>>>().value) {
     if (row >= rows.size()) throw Error(Code::kCorrupt, "an unsure sum has no row");
     rows.totals_[row].unsure = reader.get<Sum>();
   }
-  std::vector unsure_cells = reader.get<wire::Added<std::vector<int64_t>>>().value;
-  unsure_cells.resize(with_unsure.size());
-  for (size_t i = 0; i < with_unsure.size(); ++i)
-    rows.totals_[with_unsure[i]].unsure_cells = unsure_cells[i];
   return rows;
 }
 

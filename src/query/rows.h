@@ -18,15 +18,13 @@ struct Total {
   Sum count;
   int64_t cells = 0;
   Sum unsure;  // The counts of unsure cells, which the other two leave out.
-  int64_t unsure_cells = 0;
 
-  int64_t all_cells() const { return cells + unsure_cells; }
   bool has_unsure() const { return unsure.value() != 0; }
   bool empty() const { return cells == 0 && !has_unsure(); }
 
   void add_cell(double its_count, bool is_unsure) {
     (is_unsure ? unsure : count).add(its_count);
-    (is_unsure ? unsure_cells : cells) += its_count != 0;
+    cells += !is_unsure && its_count != 0;
   }
 
   // Each of the count's two parts is exact as a double.
@@ -41,7 +39,6 @@ struct Total {
     count.add(other.count);
     cells += other.cells;
     unsure.add(other.unsure);
-    unsure_cells += other.unsure_cells;
   }
 };
 

@@ -170,7 +170,7 @@ class Search {
     if (most == 0) return counts;
     const Query query = where(mode, KeyRanges(std::move(hosts)), {static_cast<uint8_t>(mode)});
     ask_({query, Order::kLabels, most}).page(0, most).for_each([&](auto keys, const Total& total) {
-      counts[keys[0]] = std::max<int64_t>(total.all_cells(), 1);
+      counts[keys[0]] = std::max<int64_t>(total.cells, 1);
     });
     return counts;
   }
@@ -203,7 +203,7 @@ class Search {
       keep_to(std::move(boxes), kHour + 1, query);
       const Result rows = ask_({std::move(query), Order::kLabels, most_rows});
       rows.page(0, rows.size()).for_each([&](auto keys, const Total& total) {
-        counts[{network_of(keys[0]).first, keys[1]}] += total.all_cells();
+        counts[{network_of(keys[0]).first, keys[1]}] += total.cells;
       });
       if (rows.size() < most_rows) break;
       const Key last = counts.rbegin()->first.first;

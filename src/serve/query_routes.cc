@@ -41,7 +41,7 @@ query::Order order_of(const Body& body) {
 uint64_t question_of(const Body& body) {
   uint64_t sum = 0;
   for (const auto& [name, value] : body.fields()) {
-    if (name == "limit" || name == "after" || value.is_null()) continue;
+    if (name == "limit" || name == "first" || name == "after" || value.is_null()) continue;
     sum += checksum(std::string(name) + to_text(value));
   }
   return sum;
@@ -137,6 +137,8 @@ void post_query(const Services& services, Call& call) {
   const std::vector<uint8_t> group_by = group_by_of(body, schema);
   const query::Order order = order_of(body);
   const std::optional<size_t> limit = body.integer("limit", 1, kMaxCells);
+  const std::optional<size_t> first = body.integer("first", 1, INT64_MAX);
+  if (first && limit) throw Error(Code::kInvalid, "give first or limit, but not both");
   const std::string after = body.text("after").value_or("");
   const std::optional<Ticket> ticket = after.empty() ? std::optional<Ticket>() : ticket_of(after);
   const Caller& caller = call.caller();
@@ -166,7 +168,7 @@ void post_query(const Services& services, Call& call) {
   };
   const Answer answer =
       ticket ? services.queries.resume(*ticket, limit.value_or(QueryService::kUsualRows))
-             : services.queries.ask(least, plan, order, question, limit,
+             : services.queries.ask(least, plan, order, question, first ? first : limit,
                                     [&call] { return call.exchange().is_abandoned(); });
   const Heading& heading = answer.heading;
   if (caller.is_bound() && heading.question >> 32 << 32 != mark_of(caller))
@@ -194,7 +196,7 @@ void post_query(const Services& services, Call& call) {
 Routes query_routes(const Services& services) {
   return {
       narrowed({"POST", "/v1/query",
-                CellFilter::with({"findings", "rough", "group_by", "order_by", "limit", "after"}),
+                CellFilter::with({"findings", "rough", "group_by", "order_by", "limit", "first", "after"}),
                 Audience::kReader, std::bind_front(post_query, services), Work::kQuery}),
   };
 }

@@ -300,6 +300,9 @@ def test_of_too_many_rows_only_the_first_are_given(start_cluster: StartCluster) 
             wanted = [([*map(str, labels)], count) for labels, count in sorted(sums.items(), key=key)[:1200]]
             found = client.query(group_by=modes, order_by=order, limit=1200)
             assert [([str(row[it]) for it in modes], row["count"]) for row in found] == wanted
+    longer = client.query(group_by=["dst", "port"], order_by="count", limit=25_000)
+    assert (len(longer), list(longer)[:1200]) == (25_000, list(found))
+    assert run("query", "--url", cluster.urls[1], "--limit", 25_000, "--csv").stdout.count("\n") == 25_001
     assert "too many such rows" in run("query", "--url", cluster.urls[1], "--limit", 5).stderr
 
 

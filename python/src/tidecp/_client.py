@@ -247,6 +247,8 @@ class Client:
             # With no limit in the first request, a result that cannot be listed is refused at once.
             if rows or (limit is not None and int(limit) <= _PAGE_ROWS):
                 body["limit"] = _PAGE_ROWS if limit is None else min(int(limit) - len(rows), _PAGE_ROWS)
+            elif limit is not None:
+                body["first"] = int(limit)
             page = self._ask("/v1/query", body, 0 if rows else min_version)
             rows += page["rows"]
             if page["next"] is None or len(rows) == limit:

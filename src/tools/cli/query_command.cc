@@ -122,8 +122,12 @@ void run(const QueryOptions& options) {
       options.limit.value_or(options.csv || options.json ? UINT64_MAX : kTableRows);
   for (Printer printer(options);;) {
     // With no limit in the first request, a result that cannot be listed is refused at once.
-    if (printer.rows() > 0 || limit <= serve::kMaxCells)
+    body.erase("first");
+    if (printer.rows() > 0 || limit <= serve::kMaxCells) {
       body["limit"] = std::min(limit - printer.rows(), serve::kMaxCells);
+    } else if (options.limit) {
+      body["first"] = std::min<uint64_t>(limit, INT64_MAX);
+    }
     const json::value page = post_read(cluster, "/v1/query", body);
     if (printer.rows() == 0) {
       const bool goes_on = !options.json && !page.at("next").is_null() && limit > serve::kMaxCells;
