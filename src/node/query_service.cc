@@ -129,7 +129,8 @@ serve::SimilarHosts QueryService::similar(std::shared_ptr<const serve::View> lea
                                           const Plan& plan, Key host, size_t top,
                                           const Abandoned& is_abandoned) {
   serve::SimilarHosts result;
-  const bool is_upgraded = locked(env_, [&]() LOCKED { return state_.roster.protocol() >= kLevel9; });
+  const bool is_upgraded =
+      locked(env_, [&]() LOCKED { return state_.roster.protocol() >= kLevel9; });
   const auto search = [&](query::Query scope, query::Ask ask) {
     scope.counts_unsure_cells = is_upgraded;
     result.hosts = query::find_similar(host, top, scope, ask, policy());

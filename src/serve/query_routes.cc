@@ -196,7 +196,8 @@ void post_query(const Services& services, Call& call) {
 Routes query_routes(const Services& services) {
   return {
       narrowed({"POST", "/v1/query",
-                CellFilter::with({"findings", "rough", "group_by", "order_by", "limit", "first", "after"}),
+                CellFilter::with(
+                    {"findings", "rough", "group_by", "order_by", "limit", "first", "after"}),
                 Audience::kReader, std::bind_front(post_query, services), Work::kQuery}),
   };
 }

@@ -57,7 +57,8 @@ class QueryService {
   static constexpr size_t kUsualRows = 1000;  // In a page.
 
   // The first page of the result for `least` or a later version. Given a limit, which may be more
-  // than a page, it answers even if the rows are too many to keep. Only the first are then kept, and the total is kUncounted.
+  // than a page, it answers even if the rows are too many to keep. Only the first are then kept,
+  // and the total is kUncounted.
   virtual Answer ask(std::shared_ptr<const View> least, const Plan& plan, query::Order order,
                      uint64_t question, std::optional<size_t> limit,
                      const Abandoned& is_abandoned) = 0;

@@ -50,19 +50,27 @@ uint64_t hosts_of_family(Key port, uint64_t site, const SourceCounts& counts) {
   return Policy::is_web(port) ? hosts_on(80) + hosts_on(443) : hosts_on(port.low);
 }
 
+// The most hosts that may be busy. A client's counts differ from server to server, so no use of
+// its hosts by others excuses a source that sent them all the same, unless it may be a monitor.
+double most_busy(Key port, const Fan::Spread& spread) {
+  if (spread.passes.is_even() && !kPolicy.is_monitoring(port)) return spread.hosts;
+  return (Policy::is_web(port) ? kPolicy.web_busy_share : kPolicy.scattered_busy_share) *
+         spread.hosts;
+}
+
 // Whether the probes on a port are unlike ordinary use, however few they are.
-bool is_scanlike(const Fan::Spread& spread) {
+bool is_unusual(Key port, const Fan::Spread& spread) {
   return spread.passes.is_scanlike(kPolicy.scattered_fresh_share) &&
-         spread.busy <= kPolicy.scattered_busy_share * spread.hosts;
+         spread.busy <= most_busy(port, spread);
 }
 
 bool is_scanlike(Key port, const Fan::Spread& spread) {
   if (Policy::is_web(port)) {
     return spread.passes.is_scanlike(kPolicy.web_fresh_share) &&
-           spread.busy <= kPolicy.web_busy_share * spread.hosts &&
+           spread.busy <= most_busy(port, spread) &&
            spread.flows <= kPolicy.most_flows_per_web_cell * spread.passes.total().tried;
   }
-  return !kPolicy.is_everyday(port) && is_scanlike(spread);
+  return !kPolicy.is_everyday(port) && is_unusual(port, spread);
 }
 
 // A busy client meets a few strangers in every bin, and sends several flows to each.
@@ -73,8 +81,9 @@ bool is_trickle(const Fan::Spread& spread) {
 }
 
 // On an everyday port such probes prove no scan, but they are no sign of ordinary use either.
-bool is_doubtful(const Fan::Spread& spread) {
-  return spread.hosts >= kPolicy.scattered_hosts && spread.passes.is_even() && is_scanlike(spread);
+bool is_doubtful(Key port, const Fan::Spread& spread) {
+  return spread.hosts >= kPolicy.scattered_hosts && spread.passes.is_even() &&
+         is_unusual(port, spread);
 }
 
 // What a source's port scan has at one site.
@@ -106,7 +115,7 @@ std::set<Key> scattered_ports(uint64_t site, const SourceCounts& counts, Victims
     }
     const uint64_t hosts = spread.hosts - victims.hosts;
     if (!is_scanlike(port, spread)) {
-      if (is_doubtful(spread)) fibres -= hosts;
+      if (is_doubtful(port, spread)) fibres -= hosts;
       continue;
     }
     size_t place = groups.size();
@@ -279,10 +288,8 @@ void set_hours(Finding& finding, std::vector<Key> bins) {
 
 bool is_undecided(const Targets& targets, const Tally& tally) {
   for (const auto& [port, fan] : tally.counts.by_port) {
-    const double share =
-        Policy::is_web(port) ? kPolicy.web_busy_share : kPolicy.scattered_busy_share;
     for (const auto& [site, it] : fan.by_site) {
-      const double most = share * it.hosts;
+      const double most = most_busy(port, it);
       if (it.busy <= most && it.busy + it.maybe_busy > most &&
           targets.ports.at(port).has_site(site))
         return true;

@@ -408,7 +408,7 @@ TEST(BusyHosts, ClientsCountUntilTheyExpireAndNoLonger) {
         for (uint32_t i = 0; i < 20 * 300 && hour == hour_of_use; ++i)
           traffic.add(ipv4(i / 300), ipv4(mix(i % 300)), 8443, hour, 20);
         for (uint32_t i = 0; i < 300 && hour == 8; ++i)
-          traffic.add(kAttacker, ipv4(mix(i)), 8443, hour);
+          traffic.add(kAttacker, ipv4(mix(i)), 8443, hour, 1 + i % 3);
         const tensor::Cells changes = store.apply(traffic.entries);
         if (hour == 8) store.drop_before(hour_of(1).first);
         busy.update(store, changes, terms);

@@ -79,8 +79,8 @@ TEST(Survey, TakesANewClientOfPopularServersForNoScan) {
   Traffic traffic;
   traffic.add_noise(1, 50'000, 8);
   for (uint32_t i = 0; i < 300; ++i) {
-    traffic.add(kVictim, ipv4(mix(1000 + i)), 23, 7);
-    traffic.add(kAttacker, ipv4(mix(5000 + i)), 23, 7);
+    traffic.add(kVictim, ipv4(mix(1000 + i)), 23, 7, 1 + i % 3);
+    traffic.add(kAttacker, ipv4(mix(5000 + i)), 23, 7, 1 + i % 3);
   }
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   SoloTeam team;
