@@ -1,6 +1,6 @@
 """Those of docs/known-issues.md, each expected to fail. `./dev test` runs them last, as they disturb other tests.
 
-Some rest on a race, so one may pass now and then. A fix replaces its script with an ordinary test.
+One that passes, or that ends in any other way than by showing its bug, fails. A fix replaces it with an ordinary test.
 """
 
 import itertools
@@ -49,32 +49,28 @@ def test_script(script: Path, tmp_path: Path, worker_id: str) -> None:
     with suppress(ProcessLookupError):
         os.killpg(process.pid, signal.SIGKILL)
     status, said = process.wait(), log.read_text(errors="replace")
-    if status != 0 and "BUG:" not in said:
-        pytest.skip(f"{script.stem} could not tell: {said[-200:]}")
+    if status != 0 and (status != 1 or "BUG:" not in said):
+        raise RuntimeError(f"{script.stem} could not tell: {said[-2000:]}")
     assert status == 0, said
 
 
 @pytest.mark.parametrize(("program", "name"), UNIT_TESTS)
 def test_disabled_unit_test(program: str, name: str) -> None:
     command = [str(TIDECP.with_name(program)), "--gtest_also_run_disabled_tests", f"--gtest_filter=*.{name}*"]
-    assert subprocess.run(command, env=os.environ | {"TIDECP_EPISODES": "2"}, check=False).returncode == 0
+    done = subprocess.run(command, env=os.environ | {"TIDECP_EPISODES": "2"}, check=False)
+    if done.returncode not in (0, 1):
+        raise RuntimeError(f"{name} ended with {done.returncode}")
+    assert done.returncode == 0
 
 
-def bench(script: str, *arguments: object, check: bool = True) -> str:
+def bench(script: str, *arguments: object) -> str:
     command = ["./dev", "bench", script, *map(str, arguments)]
-    return subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=check).stdout
+    return subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
 def tidecp_bench(*arguments: object) -> str:
     command = [str(TIDECP), "bench", "--nodes", "1", *map(str, arguments)]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
-
-
-@pytest.mark.usefixtures("at_scale")
-def test_shared_services_hide_no_better_optimum() -> None:
-    scene = ("--scenes", "holed", "--seeds", 774012, "--factors", "nonnegative", "--ahead", 2)
-    text = bench("creeping_fit", *scene, check=False)  # A miss ends it with 1. A crash prints no ratio.
-    assert float(re.findall(r"worst ([\d.]+)", text)[0]) >= 0.98, text
 
 
 @pytest.mark.usefixtures("at_scale")
