@@ -168,3 +168,35 @@ def test_a_call_stands_for_only_one_at_another_interface(tmp_path: Path, first: 
 def test_an_open_connection_may_idle_between_reports(tmp_path: Path) -> None:
     """It was open at the log's start. Only flags could show that the later reports are of no new call."""
     assert stored(tmp_path, ARGUS + argus(21 * "CON ")[::10]) == (0, 3)
+
+
+def test_a_call_between_like_ports_may_have_two_records_above_its_reply(tmp_path: Path) -> None:
+    call, reply = (A, 10000, B, 8443), (B, 8443, A, 10000)
+    rows = [
+        nfdump(call, T, last=iso(T + 0.3), tcp_flags="...AP.SF", in_packets=9),
+        nfdump(call, T + 0.35, tcp_flags="...A...."),
+        nfdump(reply, T + 0.02, last=iso(T + 0.32), tcp_flags="...AP.SF", in_packets=9),
+    ]
+    assert stored(tmp_path, rows) == (1, 0)
+
+
+def test_a_keep_alive_waits_for_an_answer_that_lies_far_below(tmp_path: Path) -> None:
+    calls = [(A, 40000 + it, B, 443) for it in range(400)]
+    rows = [nfdump(it, tcp_flags="...A....") for it in calls + [(B, 443, A, it[1]) for it in calls]]
+    assert stored(tmp_path, rows) == (0, 400)
+
+
+@pytest.mark.parametrize("has_others", [False, True])
+def test_the_beacon_of_an_idle_interface_counts(tmp_path: Path, has_others: bool) -> None:
+    """Two in three of its files have only rows which say that it had no flow."""
+    for number in range(30):
+        rows = ["interface-id srcaddr dstaddr srcport dstport protocol packets start end log-status"]
+        for minute in range(5):
+            times = f"{T + 300 * number + 60 * minute} {T + 300 * number + 60 * minute + 55}"
+            calls = minute == 0 and number % 3 == 1
+            rows += [f"eni-2 {OTHER[0]} {OTHER[2]} {40000 + 5 * number + minute} 22 6 12 {times} OK"] * has_others
+            rows.append(
+                f"eni-1 {A} {B} {40000 + number} 443 6 12 {times} OK" if calls else f"eni-1 - - - - - - {times} NODATA"
+            )
+        (tmp_path / f"{number:02}.log").write_text("".join(f"{it}\n" for it in rows))
+    assert run("ingest", "--dry-run", tmp_path).stdout.count(f"{B},443,") == 10

@@ -145,3 +145,54 @@ def test_a_faulty_batch_of_sites_is_refused(
     reply = cluster.transport.request("PUT", f"{cluster.urls[0]}/v1/batches/p/0{query}", body + names)
     assert reply.status == 400
     assert cause in reply.json()["error"]
+
+
+def sites_of_rows(tmp_path: Path, sites: str, log: str) -> list[str]:
+    done = run("ingest", "--dry-run", "--site-map", write(tmp_path / "map", sites), write(tmp_path / "log", log))
+    assert done.returncode == 0, done.stderr
+    return [it.rpartition(",")[2] for it in done.stdout.splitlines()[1:]]
+
+
+def test_an_exporter_may_leave_the_map_once_its_rows_are_sent(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, sent = start_cluster(1, rank=2), calls(["10.9.9.2", "10.9.9.1"], range(50))
+    command = "ingest", "--url", cluster.urls[0], "--site-map", write(tmp_path / "map", MAP), tmp_path / "a.json"
+    write(tmp_path / "a.json", sent)
+    assert run(*command).returncode == 0
+    write(tmp_path / "map", "10.9.9.1,north\n")
+    write(tmp_path / "a.json", sent + calls(["10.9.9.1"], range(50, 80)))
+    assert run(*command).returncode == 0
+    await_counts(cluster, {"10.0.0.5@north": 80, "10.0.0.5@south": 50})
+
+
+@pytest.mark.parametrize("written", ["10.9.9.1/32", "10.9.9.0/29", "10.9.9.1\u00a0", "\u200b10.9.9.1"])
+def test_the_narrowest_line_names_the_site(tmp_path: Path, written: str) -> None:
+    sites = f"10.9.0.0/16,wide\n{written},north\n10.9.9.0/24,near\n*,others\n"
+    log = calls(["10.9.9.1", "10.9.9.99", "10.9.8.1", "10.8.8.8"], range(1))
+    assert sites_of_rows(tmp_path, sites, log) == ["north", "near", "wide", "others"]
+
+
+@pytest.mark.parametrize("written", ["10.9.9.*", "10.9.9.1-9", "10.9.9", "fw-*", "10.9.9.0/33"])
+def test_a_line_that_can_match_nothing_is_refused(tmp_path: Path, written: str) -> None:
+    done = run("ingest", "--dry-run", "--site-map", write(tmp_path / "map", f"{written},north\n*,others\n"), "/dev/null")
+    assert (done.returncode, "line 1" in done.stderr) == (1, True)
+
+
+ENDS = {"source": {"ip": "10.0.0.5", "port": 51000}, "destination": {"ip": "10.0.0.6", "port": 22}, "@timestamp": T}
+SURICATA = {"timestamp": T, "src_ip": "10.0.0.1", "dest_ip": "10.0.0.2", "dest_port": 22, "flow_id": 1}
+LOGGED = "2026-01-01T00:00:05Z"
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        json.dumps(ENDS | {"netflow": {"type": "netflow_flow"}, "observer": {"ip": ["10.9.9.1"]}}),
+        json.dumps(ENDS | {"netflow": {"type": "netflow_flow"}, "observer": {"ip": ["10.7.7.7", "10.9.9.1"]}}),
+        json.dumps(ENDS | {"netflow": {"exporter": {"address": "10.9.9.1:40123"}}}),
+        f"{LOGGED} fw-1 suricata[7]: {json.dumps(SURICATA | {'event_type': 'flow'})}",
+        f"{LOGGED} fw-1: %ASA-6-302013: Built inbound TCP connection 7 for out:10.0.0.1/50000 to in:10.0.0.2/22",
+        f"{LOGGED} fw-1 devname=other logid=13 type=traffic eventtime={T} srcip=10.0.0.1 dstip=10.0.0.2 dstport=22",
+    ],
+    ids=["a list", "a longer list", "a port", "JSON in syslog", "a colon", "the host beside a device's name"],
+)
+def test_any_of_an_exporters_names_finds_its_site(tmp_path: Path, line: str) -> None:
+    assert sites_of_rows(tmp_path, "10.9.9.1,north\nfw-1,north\n*,others\n", line + "\n") == ["north"]

@@ -83,11 +83,26 @@ def test_a_broker_may_hang_up_during_a_login(broker: Broker, tmp_path: Path) -> 
         assert consumer.stop() == 0
 
 
-def test_tls_needs_a_certificate_that_is_trusted(tmp_path: Path) -> None:
+@pytest.fixture
+def tls(tmp_path: Path) -> ssl.SSLContext:
     words = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=localhost -addext"
     subprocess.run([*words.split(), "subjectAltName=IP:127.0.0.1,DNS:localhost"], cwd=tmp_path, check=True)
-    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls.load_cert_chain(tmp_path / "cert", tmp_path / "key")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "cert", tmp_path / "key")
+    return context
+
+
+def test_a_balancer_with_no_broker_is_no_refusal(tls: ssl.SSLContext, tmp_path: Path) -> None:
+    with closing(Broker(1, tls)) as broker:
+        broker.is_away = True
+        trusting = dry_run(broker.brokers, "-Xsecurity.protocol=ssl", f"-Xssl.ca.location={tmp_path / 'cert'}")
+        with running(tmp_path / "log", TIDECP, *trusting) as consumer:
+            consumer.await_output("SSL handshake failed")
+            broker.is_away = False
+            await_flow(consumer, broker, 1)
+
+
+def test_tls_needs_a_certificate_that_is_trusted(tls: ssl.SSLContext, tmp_path: Path) -> None:
     with closing(Broker(1, tls)) as broker:
         assert_fails(broker.brokers, "certificate verify failed", "-Xsecurity.protocol=ssl")
         trusting = dry_run(broker.brokers, "-Xsecurity.protocol=ssl", f"-Xssl.ca.location={tmp_path / 'cert'}")

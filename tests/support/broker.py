@@ -111,11 +111,15 @@ class Broker(socketserver.ThreadingTCPServer):
         self.errors: dict[int, int] = {}  # What it answers to each request of a kind.
         self.hang_ups: Counter[int] = Counter()  # At so many requests of a kind.
         self.late: dict[int, float] = {}  # Until then, by the monotonic clock, a partition's fetches are empty.
+        self.is_away = False  # It then closes each new connection, as a balancer with no broker does.
         self.connections: list[socket.socket] = []
         broker = self
 
         class Handler(socketserver.BaseRequestHandler):
             def handle(self) -> None:
+                if broker.is_away:
+                    self.request.recv(4096)
+                    return
                 with suppress(OSError), tls.wrap_socket(self.request, True) if tls else self.request as connection:
                     broker.connections.append(connection)
                     with connection.makefile("rb") as incoming:

@@ -3,8 +3,19 @@
 namespace tidecp::ledger {
 namespace {
 
-// Among a sensor's sites, it stands for those that it sent for before this book began.
-constexpr const char* kUnknownSites = "?";
+constexpr size_t kMostSitesAtLevel8 = 64;
+
+bool has_unknown_sites(const Sensor& sensor) {
+  const std::set<std::string>& sites = sensor.sites;
+  return sites.contains(Sensor::kUnknownSites) ||
+         (sites.size() >= kMostSitesAtLevel8 && sites.contains("") && !sites.contains(Sensor::kAllNoted));
+}
+
+bool is_at_level9(const State& state) { return state.roster.protocol() >= kLevel9; }
+
+size_t most_sites(const State& state) {
+  return is_at_level9(state) ? SensorBook::kMostSitesOfSensor : kMostSitesAtLevel8;
+}
 
 bool has_batches(const State& state, const std::string& sensor) {
   return std::ranges::any_of(std::array{sensor, sensor + ':', sensor + '~'}, [&](const auto& name) {
@@ -16,7 +27,8 @@ bool has_batches(const State& state, const std::string& sensor) {
 bool has_unknown_sites(const State& state, const std::string& sensor) {
   const auto found = state.sensors.sensors.find(sensor);
   const bool is_new = found == state.sensors.sensors.end();
-  return is_new ? has_batches(state, sensor) : found->second.sites.contains(kUnknownSites);
+  if (is_new) return has_batches(state, sensor);
+  return is_at_level9(state) ? has_unknown_sites(found->second) : found->second.sites.contains(Sensor::kUnknownSites);
 }
 
 // `ingest` takes SENSOR.SITE for a bound token, and would send again what is stored under SENSOR.
@@ -36,7 +48,7 @@ bool SensorBook::would_take(const State& state, const ClaimSensor& claim) const 
   if (found != sensors.end() && !found->second.sites.empty()) {
     const Sensor& it = found->second;
     const auto is_new = [&](const std::string& site) { return !it.sites.contains(site); };
-    return it.sites.size() <= kMostSitesOfSensor && std::ranges::any_of(claim.sites, is_new) &&
+    return it.sites.size() <= most_sites(state) && std::ranges::any_of(claim.sites, is_new) &&
            (claim.bound.empty() || it.is_within(claim.bound));
   }
   const bool has_no_site = std::ranges::all_of(claim.sites, &std::string::empty);
@@ -55,10 +67,12 @@ void SensorBook::apply(const Entry& entry, const ClaimSensor& claim) {
   std::set<std::string>& sites = sensor.sites;
   claimed += sites.empty() ? 1 : 0;
   if (sites.empty() && sensor.entries > 0) sites.insert("");  // Rows of no site make no claim.
-  if (is_older) sites.insert(kUnknownSites);
+  if (is_older) sites.insert(Sensor::kUnknownSites);
   for (const std::string& site : claim.sites) {
-    if (!sites.contains(site)) sites.insert(sites.size() < kMostSitesOfSensor ? site : "");
+    const char* const further = is_at_level9(entry.state) ? Sensor::kUnknownSites : "";
+    if (!sites.contains(site)) sites.insert(sites.size() < most_sites(entry.state) ? site : further);
   }
+  if (is_at_level9(entry.state) && sites.contains("")) sites.insert(Sensor::kAllNoted);
 }
 
 // An empty batch is noted too, or its sensor would pass for one from before this book.

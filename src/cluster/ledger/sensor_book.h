@@ -19,6 +19,11 @@ struct Sensor {
   uint64_t entries = 0;
   int64_t last_batch = 0;  // In epoch seconds.
 
+  // Among `sites`, the first stands for any that are not known. The second shows that the empty name
+  // does not, as it did below level 9 beyond 64 sites.
+  static constexpr const char* kUnknownSites = "?";
+  static constexpr const char* kAllNoted = "+";
+
   // Whether a token that is bound to these sites, which ascend, may use its producers.
   bool is_within(std::span<const std::string> bound) const {
     return !sites.empty() && std::ranges::includes(bound, sites);
@@ -44,7 +49,7 @@ struct SensorBook {
 
   static constexpr size_t kMostClaimed = 50'000;  // Half of these are kept for bound tokens.
   static constexpr size_t kMostOfSite = 256;      // That bound tokens may claim.
-  static constexpr size_t kMostSitesOfSensor = 64;
+  static constexpr size_t kMostSitesOfSensor = 4096;
   static constexpr size_t kMostUnclaimed =
       10'000;  // Beyond that, the longest silent are forgotten.
 

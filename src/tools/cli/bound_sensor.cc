@@ -2,24 +2,82 @@
 
 #include "access/tokens.h"
 #include "tools/client/plain.h"
+#include "tools/kafka/topic.h"
 
 namespace tidecp::cli {
+namespace {
 
-std::string sensor_for(client::Cluster& cluster, const std::string& usual, const std::string& site,
-                       Duration patience) {
-  if (!access::name_in(cluster.credentials().token)) return usual;
-  const boost::json::value caller = cluster.get_json("/v1/whoami", patience);
-  const boost::json::value* const sites = caller.as_object().if_contains("sites");
-  if (sites == nullptr) return usual;
-  const boost::json::value known = cluster.get_json("/v1/sensors", patience);
-  const auto is_known = [&](const std::string& sensor) {
-    return std::ranges::any_of(known.at("sensors").as_array(), [&](const boost::json::value& it) {
-      const std::string name = client::plain(it.at("name"));
-      return name.substr(0, name.find('/')) == sensor;  // A topic's name follows a slash.
-    });
+namespace json = boost::json;
+
+// Empty unless the token is bound.
+std::string first_site_of_token(client::Cluster& cluster, Duration patience) {
+  if (!access::name_in(cluster.credentials().token)) return {};
+  const json::value caller = cluster.get_json("/v1/whoami", patience);
+  const json::value* const sites = caller.as_object().if_contains("sites");
+  return sites == nullptr ? "" : client::plain(sites->at(0));
+}
+
+// A sensor that some token may have chosen for the same command.
+struct Candidate {
+  std::string name;
+  bool is_usable = false;
+  size_t sites = 0;
+};
+
+std::vector<Candidate> candidates(const json::value& sensors, std::string_view topic,
+                                  const ingest::Plan& plan) {
+  const auto is_sent_for = [&](const json::value& it) {
+    const std::string site = client::plain(it);
+    return plan.options.site_map ? plan.options.site_map->has_site(site) : site == plan.site;
   };
-  const std::string own = usual + "." + (site.empty() ? client::plain(sites->at(0)) : site);
-  return is_known(usual) && !is_known(own) ? usual : own;
+  std::vector<Candidate> found;
+  for (const json::value& it : sensors.as_array()) {
+    const std::string name = client::plain(it.at("name"));
+    const std::string sensor = name.substr(0, name.find('/'));
+    if (name != (topic.empty() ? sensor : kafka::feed_name(sensor, topic))) continue;
+    const json::array& sites = it.at("sites").as_array();
+    const bool is_usable = !it.at("entries").is_null();
+    const auto is_named = [&](const json::value& site) { return sensor == plan.sensor + "." + client::plain(site); };
+    // With a map, the name has any site that the token had, and it may no longer see that one.
+    const bool may_be_of_map = plan.options.site_map && sensor.starts_with(plan.sensor + ".") &&
+                               (!is_usable || std::ranges::any_of(sites, is_named));
+    const bool is_of_site = may_be_of_map || sensor == plan.sensor + "." + plan.site;
+    if (sensor == plan.sensor || (is_of_site && std::ranges::any_of(sites, is_sent_for))) {
+      found.push_back({sensor, is_usable, sites.size()});
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+void choose_sensors(client::Cluster& cluster, std::string_view topic, Duration patience,
+                    ingest::Plan& plan) {
+  const std::string bound = first_site_of_token(cluster, patience);
+  const std::string own = bound.empty() ? plan.sensor : plan.sensor + "." + (plan.site.empty() ? bound : plan.site);
+  if (plan.site.empty() && !plan.options.site_map) {
+    plan.sensor = own;
+    return;
+  }
+  std::vector<Candidate> all = candidates(cluster.get_json("/v1/sensors", patience).at("sensors"), topic, plan);
+  // Where a bound token has sent these logs, any other goes on too, so that it can come back. But a
+  // map's further sites would lock one site's collector out.
+  const auto is_first_choice = [&](const Candidate& it) {
+    if (!bound.empty() || !topic.empty()) return it.name == own;
+    return it.name != own && (!plan.options.site_map || it.sites > 1);
+  };
+  std::ranges::stable_sort(all, {}, [&](const Candidate& it) { return std::pair(!is_first_choice(it), !it.is_usable); });
+  if (!all.empty() && !all.front().is_usable) {
+    throw Error(Code::kInvalid,
+                "the sensor '{}' may have these logs, and has sent rows that are not of this token's "
+                "sites. Take a token for all its sites, or give another --sensor and send no old rows again",
+                all.front().name);
+  }
+  const bool keeps_own = all.empty() || (bound.empty() && topic.empty() && !is_first_choice(all.front()));
+  plan.sensor = keeps_own ? own : all.front().name;
+  for (const Candidate& it : all) {
+    if (it.name != plan.sensor && it.is_usable) plan.other_sensors.push_back(it.name);
+  }
 }
 
 }  // namespace tidecp::cli

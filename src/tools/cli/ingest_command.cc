@@ -82,9 +82,10 @@ std::unique_ptr<ingest::Destination> connect(Flags& flags, std::optional<client:
         discover(cluster.emplace(flags.client.urls, flags.client.credentials()), flags, report);
     options.schema = settings.schema;
     options.values = settings.values;
-    if (flags.plan.sensor == ingest::Plan().sensor)
-      flags.kafka.sensor = flags.plan.sensor =
-          sensor_for(*cluster, flags.plan.sensor, flags.plan.site, patience);
+    if (flags.plan.sensor == ingest::Plan().sensor && options.schema.is_flows()) {
+      choose_sensors(*cluster, flags.kafka.topic, patience_of(flags), flags.plan);
+      flags.kafka.sensor = flags.plan.sensor;
+    }
   } else if (flags.modes != 0) {
     options.schema = flows::Schema::tensor(flags.modes);
     options.values = tensor::Values::kCount;

@@ -481,6 +481,25 @@ TEST_F(SeriesTest, TwoRoutersHourlyFilesKeepEachOthersLastingFlows) {
   EXPECT_EQ(cluster_.all().size(), 200);
 }
 
+TEST_F(SeriesTest, HundredsOfRoutersEachGoOnFromTheirOwnLogs) {
+  constexpr int kRouters = 200;
+  for (const int start : {0, 300, 600, 900}) {
+    for (int router = 1; router <= kRouters; ++router) {
+      add("a", {start, 299, start == 0 ? "TCP,APS" : "TCP,AP", router, fmt::format("::{}", router)});
+      send();
+    }
+  }
+  EXPECT_EQ(cluster_.all().size(), 10 * kRouters);
+}
+
+TEST_F(SeriesTest, ALoneDatagramBetweenLikePortsDoesNotHoldUpAQuietLog) {
+  write("a", kHeader + fmt::format("{},0,::1,::2,5353,5353,UDP,,1,0.0.0.0\n", kStart) +
+                 Rows{.lasts = 0, .kind = "TCP,S"}.text());
+  const std::jthread follower = follow();
+  for (int i = 0; i < 3000 && cluster_.all().size() < 11; ++i) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(cluster_.all().size(), 11);
+}
+
 TEST_F(SeriesTest, LastingFlowsOutlastARunOnAHalfWrittenFile) {
   for (const auto [start, count] : {std::pair(0, 200), {300, 100}, {300, 200}}) {
     add("a", {.start = start, .kind = "UDP,", .count = count});

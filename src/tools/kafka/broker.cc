@@ -134,8 +134,13 @@ bool is_denial(rd_kafka_resp_err_t error) {
   return std::ranges::count(kDenials, error) > 0;
 }
 
-bool is_failed_login(rd_kafka_resp_err_t error) {
-  return error == RD_KAFKA_RESP_ERR__AUTHENTICATION || error == RD_KAFKA_RESP_ERR__SSL;
+// A balancer with no broker behind it takes the connection and closes it. Only librdkafka's words
+// tell that from a refusal.
+bool is_failed_login(rd_kafka_resp_err_t error, std::string_view text) {
+  const auto is_said = [&](std::string_view words) { return text.find(words) != text.npos; };
+  const bool is_lost = is_said("unexpected eof") || is_said(rd_kafka_err2str(RD_KAFKA_RESP_ERR__TRANSPORT)) ||
+                       is_said(rd_kafka_err2str(RD_KAFKA_RESP_ERR__TIMED_OUT));
+  return (error == RD_KAFKA_RESP_ERR__AUTHENTICATION || error == RD_KAFKA_RESP_ERR__SSL) && !is_lost;
 }
 
 Error failure(rd_kafka_resp_err_t error, const char* text = nullptr) {
@@ -156,7 +161,7 @@ std::array<int32_t, 3> usual_partitions(std::string_view key, int32_t partitions
 // One broker may fail a login while it starts, so that counts only if the group is out of reach.
 void Group::News::note_error(int error, const char* text) {
   const auto code = static_cast<rd_kafka_resp_err_t>(error);
-  if (is_denial(code) || (is_failed_login(code) && !has_share)) refusal = text;
+  if (is_denial(code) || (is_failed_login(code, text) && !has_share)) refusal = text;
   // That all brokers are down says less than why the last one is.
   if (!has_share && (code != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN || obstacle.empty())) {
     obstacle = text;

@@ -48,7 +48,7 @@ void Partition::work() {
 // Goes on from the cluster's cursor, until somebody else moves that or the partition forks. What
 // was read before a gap is sent first, since the brokers may no longer have it.
 void Partition::carry() {
-  Upload upload(run_, fmt::format("{}:{}", feed_name(source_), number_));
+  Upload upload(run_, fmt::format("{}:{}", feed_name(source_.sensor, source_.topic), number_));
   if (!upload.stored() && !first_) first_ = first_cursor(source_, run_, client_, number_);
   const Cursor start = upload.stored() ? *upload.stored() : *first_;
   Trail trail(client_, number_, run_.policy, start, std::bind_front(&Partition::meet_gap, this),

@@ -7,7 +7,7 @@ namespace tidecp::kafka {
 namespace {
 
 std::map<int32_t, ingest::Slot> slots_of(const Source& source, const Run& run) {
-  const std::string prefix = feed_name(source) + ":";
+  const std::string prefix = feed_name(source.sensor, source.topic) + ":";
   std::map<int32_t, ingest::Slot> slots;
   for (ingest::Slot& slot : run.destination.cursors(prefix).slots) {
     const auto number = flows::parse_number<int32_t>(slot.producer.substr(prefix.size()));
@@ -18,9 +18,9 @@ std::map<int32_t, ingest::Slot> slots_of(const Source& source, const Run& run) {
 
 }  // namespace
 
-std::string feed_name(const Source& source) {
+std::string feed_name(std::string_view sensor, std::string_view topic) {
   constexpr size_t kLongest = 100;  // A producer's name must hold it, a hash and a partition.
-  const std::string name = fmt::format("{}/{}", source.sensor, source.topic);
+  const std::string name = fmt::format("{}/{}", sensor, topic);
   return name.size() <= kLongest ? name
                                  : fmt::format("{:.{}}{:016x}", name, kLongest, checksum(name));
 }

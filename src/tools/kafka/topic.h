@@ -9,7 +9,7 @@
 namespace tidecp::kafka {
 
 // The name that the producers of a topic's partitions begin with.
-std::string feed_name(const Source& source);
+std::string feed_name(std::string_view sensor, std::string_view topic);
 
 std::map<int32_t, Cursor> stored_cursors(const Source& source, const Run& run);
 

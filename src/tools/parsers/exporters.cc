@@ -352,6 +352,27 @@ constexpr Exporter kExporters[] = {
      .event = "Threat/Content_Type subtype",
      .flow_kinds = "traffic"},
 
+    // The same in CEF, where `start` is the time of logging.
+    {.marks = {"panos.type PanOSSessionStartTime"},
+     .unit = Unit::kSession,
+     .ts = "PanOSSessionStartTime",
+     .count = "count",
+     .kind = "panos.type",
+     .duration = "cn3",
+     .event = "panos.subtype",
+     .id = "cn1",
+     .flow_kinds = "traffic"},
+    {.marks = {"panos.type"},
+     .unit = Unit::kSession,
+     .ts = "start rt syslog.time",
+     .count = "count",
+     .kind = "panos.type",
+     .duration = "cn3",
+     .event = "panos.subtype",
+     .id = "cn1",
+     .flow_kinds = "traffic",
+     .ts_is_end = true},
+
     // FortiGate. It logs a session at its end, and with the id 20 every two minutes until then.
     {.marks = {"logid devname", "logid devid", "logid eventtime", "logid type subtype vd"},
      .spelled = "logid srcip",

@@ -51,9 +51,10 @@ enum Role : uint8_t {
   kSamplingRate,
 
   kExporter,  // What a map of sites calls the device, if the log has no kRouter or kObserver.
+  kHost,  // Syslog's, which no column has.
 };
 inline constexpr size_t kRequiredRoles = 4;
-inline constexpr size_t kRoles = kExporter + 1;
+inline constexpr size_t kRoles = kHost + 1;
 
 // The roles that a user may give to a column.
 inline constexpr std::array<std::string_view, kKind> kRoleNames = {
@@ -125,7 +126,7 @@ struct Exporter {
         packets,    reply_packets, bytes,    ipv6_payload, end,
         end_reason, event,         outcome,  id,           is_reply,
         router,     observer,      input,    output,       direction,
-        sampled,    sampling_rate, exporter}[role];
+        sampled,    sampling_rate, exporter, "!"}[role];
   }
 };
 

@@ -1,5 +1,7 @@
 #include "tools/parsers/flow.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <utility>
@@ -141,13 +143,14 @@ Reading<uint64_t> read_time(const Fields& fields, Role role, DecimalMark mark,
 }
 
 // A router gives a flow's times by its uptime, whose milliseconds wrap at 32 bits. A collector that
-// misses the wrap puts the time 49.7 days from the record's arrival. All are in microseconds.
+// misses the wrap puts the time 49.7 days from the record's arrival. And no flow begins days after
+// that arrival, in any time zone. All are in microseconds.
 int64_t unwrapped(int64_t time, int64_t arrival) {
   constexpr int64_t kPeriod = (int64_t{1} << 32) / 1000 * kSecond;
   for (const int64_t shift : {kPeriod, -kPeriod}) {
     if (arrival != 0 && std::abs(time + shift - arrival) <= kMaxReportGap) return time + shift;
   }
-  return time;
+  return arrival != 0 && time > arrival + 2 * kMaxSilence ? arrival : time;
 }
 
 // In microseconds but with no fraction of a second, or 0 if the row has no such time.
@@ -225,9 +228,10 @@ void read_observer(const Row& row, const Fields& fields, const Exporter& exporte
     record.router = checksum(fields[kDirection], record.router);
   }
   record.observer = record.router;
+  const std::string_view name = fields[kExporter].empty() ? fields[kHost] : fields[kExporter];
   const std::string_view device = record.names_router     ? fields[kRouter]
                                   : record.names_observer ? fields[kObserver]
-                                                          : fields[kExporter];
+                                                          : name;
   if (!is_unset(device)) record.device = checksum(device);
   if (!record.names_router && record.names_observer) record.observer += checksum(fields[kObserver]);
   const bool rises = std::pair(row.cell[flows::kSrc].low, uint64_t{record.src_port}) <
@@ -388,23 +392,22 @@ std::optional<Row> read_count(const Fields& fields, DecimalMark mark, const Colu
 
 // Fills in the row's site, or gives an unmapped row instead.
 std::optional<Row> read_site(const Fields& fields, const Options& options, Row& row) {
-  std::string_view exporter = fields[kExporter];
-  for (const Role role : {kObserver, kRouter}) {
-    if (options.mapping[kExporter].empty() && !is_unset(fields[role])) exporter = fields[role];
+  absl::InlinedVector<std::string_view, 5> names;
+  const bool is_chosen = !options.mapping[kExporter].empty();
+  for (const Role role : {kRouter, kObserver}) {
+    if (!is_chosen && !is_unset(fields[role])) names.push_back(fields[role]);
   }
-  if (exporter.empty()) exporter = fields[kRouter];  // Such as 0.0.0.0, which a map may list.
-  const bool is_named = !exporter.empty();
-  const std::optional<Key> site = is_named ? options.site_map->find(exporter) : std::nullopt;
+  if (!fields[kExporter].empty()) names.push_back(fields[kExporter]);
+  if (!fields[kHost].empty() && (!is_chosen || names.empty())) names.push_back(fields[kHost]);
+  // Such as 0.0.0.0, which a map may list.
+  if (names.empty() && !fields[kRouter].empty()) names.push_back(fields[kRouter]);
+  const std::optional<Key> site = names.empty() ? std::nullopt : options.site_map->find(names);
   if (!site) {
-    return Row{
-        .kind = Kind::kUnmapped,
-        .fault =
-            is_named
-                ? fmt::format(
-                      "the exporter {} is not in the map of sites. Add it, and run again to go on",
-                      flows::excerpt(exporter))
-                : "it names no exporter for the map of sites. Give --column exporter=NAME, or "
-                  "--site"};
+    return Row{.kind = Kind::kUnmapped,
+               .seconds = row.seconds,
+               .fault = names.empty()
+                   ? "it names no exporter for the map of sites. Give --column exporter=NAME, or --site"
+                   : fmt::format("the exporter {} is not in the map of sites. Add it, and run again to go on", flows::excerpt(names.front()))};
   }
   row.cell[kSiteMode] = *site;
   return {};

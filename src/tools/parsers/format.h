@@ -56,7 +56,7 @@ struct Row {
     kRepeat,  // It is marked as a further record of a connection.
     kSeveral,
     kBroken,
-    kUnmapped,  // A flow whose exporter has no site. No later row may be sent, or it would be lost.
+    kUnmapped,  // A flow whose exporter has no site. Unless it was sent, no later row may be.
     kUnclosed,  // It ends inside quotes or braces, so the next line may go on with it.
   };
 
@@ -105,6 +105,9 @@ class Format {
   virtual ~Format() = default;
 
   virtual Row parse(std::string_view line) = 0;
+
+  // For JSON inside syslog: the host that has sent the next lines. It is borrowed.
+  virtual void set_host(std::string_view /*host*/) {}
 
   // One that reads the next lines as this one would. Once a log has given an entry, few lines
   // change how later ones are read, so clones can parse ahead until then.

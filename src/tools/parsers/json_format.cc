@@ -61,11 +61,14 @@ class JsonFormat final : public Format {
     return row;
   }
 
+  void set_host(std::string_view host) override { host_ = host; }
+
   std::unique_ptr<Format> clone() const override { return std::make_unique<JsonFormat>(options_); }
 
  private:
   Row parse_members(const Columns& columns) {
-    const Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
+    Fields fields = gather(columns, [&](size_t at) { return text_of(values_[at]); });
+    fields[kHost] = host_;
     Row row = parse_flow(fields, flows::DecimalMark::kPoint, columns, options_);
     if (row.kind == Row::Kind::kUnmapped) return row;
     if (row.kind == Row::Kind::kEntry && !columns.index[kCount] &&
@@ -235,6 +238,7 @@ class JsonFormat final : public Format {
   static constexpr auto kFine = simdjson::SUCCESS;
 
   const Options& options_;
+  std::string_view host_;
   json::parser parser_;
   simdjson::dom::parser strings_;  // For the rare string with an escape.
   std::string padded_;

@@ -37,6 +37,7 @@ class MessageFormat final : public Format {
     if (const size_t brace = syslog.rest.find_first_of("{\"=");
         !syslog.time.empty() && brace != line.npos && syslog.rest[brace] == '{' &&
         line.ends_with('}')) {
+      json_->set_host(host_of(syslog));
       Row row = json_->parse(syslog.rest.substr(brace));
       if (row.kind != Row::Kind::kBroken || names_two_hosts(line)) return row;
     } else if (message_.split(syslog.rest, !syslog.time.empty())) {
@@ -62,7 +63,7 @@ class MessageFormat final : public Format {
     const Columns& columns = columns_of_names();
     const std::vector<std::string_view>& values = message_.values();
     Fields fields = gather(columns, [&](size_t at) { return values[at]; });
-    if (fields[kExporter].empty()) fields[kExporter] = host;
+    fields[kHost] = host;
     const std::string_view time = fields[kTs];
     const std::optional<SyslogClock::Spelling> spelling = clock_.spell(time);
     if (spelling && spelling->fault == nullptr) fields[kTs] = spelling->time;

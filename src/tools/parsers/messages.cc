@@ -212,13 +212,21 @@ void Message::add_bare_word(std::string_view word) {
   if (word.starts_with("RT_FLOW_")) add("syslog.tag", word);
 }
 
-// The fifth and sixth fields of CEF's header are the event's class and its name.
+// CEF's header has a version, a vendor, a product and its version, and an event's class and name.
+// Palo Alto's firewalls give a log's subtype and then its type, and its logging service the reverse.
 void Message::add_cef_event(std::string_view header) {
-  for (int field = 0; field < 4; ++field) header = after(header, "|");
-  for (const std::string_view name : {"cef.event_class", "cef.event_name"}) {
-    add(name, header.substr(0, header.find('|')));
+  std::array<std::string_view, 6> fields;
+  for (std::string_view& field : fields) {
+    field = header.substr(0, header.find('|'));
     header = after(header, "|");
   }
+  const auto [version, vendor, product, release, event_class, name] = fields;
+  add("cef.event_class", event_class);
+  add("cef.event_name", name);
+  if (vendor != "Palo Alto Networks" || !is_among(product, "PAN-OS LF")) return;
+  const bool is_type_first = is_among(event_class, "traffic");
+  add("panos.type", is_type_first || is_among(name, "traffic") ? "traffic" : "other");
+  add("panos.subtype", is_type_first ? name : event_class);
 }
 
 bool Message::split_pairs(std::string_view text) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <forward_list>
+#include <set>
 
 #include "tools/parsers/complaints.h"
 #include "tools/parsers/connections.h"
@@ -19,6 +20,9 @@ struct Record {
                             // lasts as `text` does.
   const Fingerprint* fingerprint =
       nullptr;  // If another thread has made it. It lasts as `text` does.
+
+  // Why its flow has no site, or null. It lasts as long as the reader.
+  const std::string* unmapped = nullptr;
 };
 
 struct Output {
@@ -119,6 +123,7 @@ class Reader {
   ParsedLines parsed_;
   Complaints complaints_;
   std::vector<std::string> faults_;
+  std::set<std::string> unmapped_;
 
   char ending_ = 0;  // Known once the first line is.
   uint64_t lines_ = 0;

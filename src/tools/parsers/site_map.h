@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "flows/batch.h"
 #include "flows/network.h"
 
@@ -16,9 +18,11 @@ class SiteMap {
   // From a table of `exporter,site`. Throws kInvalid, naming the line.
   static SiteMap parse(std::string_view text);
 
-  // The key of the exporter's site, or nothing if it is not listed. A site's key follows from its
-  // name alone, since other runs' rosters have it.
-  std::optional<Key> find(std::string_view exporter) const;
+  // The key of the site of an exporter with these names, by the first that is listed, or nothing. A
+  // site's key follows from its name alone, since other runs' rosters have it.
+  std::optional<Key> find(std::span<const std::string_view> names) const;
+
+  bool has_site(std::string_view name) const;
 
   const std::string& name_of(Key site) const { return names_.at(site.low); }
 
@@ -27,8 +31,11 @@ class SiteMap {
 
  private:
   void add(std::string_view exporter, std::string_view site);
+  Key& place_of(std::string_view exporter, Key site);
+  std::optional<Key> find_listed(std::string_view name) const;
 
   absl::flat_hash_map<Key, Key> sites_;  // By the exporter's address, or a hash of its name.
+  std::map<flows::KeyRange, Key> networks_;
   std::optional<Key> others_;
   absl::flat_hash_map<uint64_t, std::string> names_;
 };

@@ -13,7 +13,7 @@ struct Run {
   Run(const Plan& plan, Destination& destination, Report& report)
       : plan(plan),
         report(report),
-        catalog(destination, plan.sensor),
+        catalog(destination, plan.sensor, plan.other_sensors),
         atlas(catalog),
         neighbours(plan.options),
         roster(destination, plan),

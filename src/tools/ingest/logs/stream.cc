@@ -236,6 +236,9 @@ size_t Stream::place(Records records, size_t count, bool is_all) {
     }
     if (!log_ && !begin_log(rest, is_all, position)) return i;
     if (!run_.plan.by_name && !record.was_sent_before) follow_landmark(rest, position);
+    if (record.unmapped != nullptr && log_->state() == Log::State::kSending) {
+      throw Error(Code::kInvalid, "line {}: {}", record.line, *record.unmapped);
+    }
     log_->take(record);
   }
   return count;
@@ -356,7 +359,7 @@ void Stream::resume(const Atlas::Entry& entry, uint64_t position) {
   }
   outbox_.flush();
   end_turn();
-  const uint64_t key = run_.catalog.key_of(entry.producer);
+  const uint64_t key = Catalog::key_of(entry.producer);
   Catalog::Lease lease = run_.catalog.lease(key);
   Family family = run_.catalog.family(key);
   const auto sent = std::ranges::find(family.logs, entry.producer,

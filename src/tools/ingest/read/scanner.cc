@@ -160,6 +160,7 @@ void Scanner::collect() {
                          : records_.emplace_back(parsers::Fingerprint(read.text));
     if (keeps_rows_) record.text = read.text;
     record.line = read.line;
+    record.unmapped = read.unmapped;
     record.seconds = read.seconds;
     if (!read.header.empty()) record.header = std::make_shared<const std::string>(read.header);
     record.may_be_half &= read.line == 1 && options_.schema.is_flows();

@@ -44,8 +44,8 @@ std::vector<SentLog> logs_of(const Slots& found) {
 
 }  // namespace
 
-Catalog::Catalog(Destination& destination, std::string sensor)
-    : destination_(destination), sensor_(std::move(sensor)) {}
+Catalog::Catalog(Destination& destination, std::string sensor, std::vector<std::string> other_sensors)
+    : destination_(destination), sensor_(std::move(sensor)), other_sensors_(std::move(other_sensors)) {}
 
 // Once the sensor has a cursor, the cluster refuses release 0.5.0. So the marker comes before the
 // list of what that release has sent.
@@ -99,6 +99,9 @@ Family Catalog::family(uint64_t key) {
     Cursor cursor = Cursor::decode(slot.cursor);
     family.logs.push_back({std::move(slot), std::move(cursor)});
   }
+  for (const std::string& other : other_sensors_) {
+    std::ranges::move(logs_of(destination_.cursors(fmt::format("{}:{:016x}:", other, key))), std::back_inserter(family.logs));
+  }
   std::ranges::sort(siblings);
   family.free = {fmt::format("{}{}", prefix, siblings.empty() ? 0 : free), "", found.first_seq};
   if (free > 0) {
@@ -118,8 +121,17 @@ Catalog::Lease Catalog::lease(uint64_t key) {
           }};
 }
 
-uint64_t Catalog::key_of(const std::string& producer) const {
-  return std::strtoull(&producer[marker().size()], nullptr, 16);
+uint64_t Catalog::key_of(const std::string& producer) {
+  return std::strtoull(&producer[producer.rfind(':', producer.rfind(':') - 1) + 1], nullptr, 16);
+}
+
+// Its serial is that of the first listing, so that no later cursor is missed.
+Slots Catalog::list_all(Period period) {
+  Slots found = destination_.cursors(marker(), period);
+  for (const std::string& other : other_sensors_) {
+    std::ranges::move(destination_.cursors(other + ':', period).slots, std::back_inserter(found.slots));
+  }
+  return found;
 }
 
 std::vector<Cursor> Catalog::logs_in(Period period) {
@@ -129,7 +141,7 @@ std::vector<Cursor> Catalog::logs_in(Period period) {
 }
 
 std::vector<SentLog> Catalog::sent_in(Period period) {
-  return logs_of(destination_.cursors(marker(), period));
+  return logs_of(list_all(period));
 }
 
 std::optional<SentLog> Catalog::find(const std::string& producer) {
@@ -197,8 +209,7 @@ void Catalog::list(std::span<const uint64_t> hours) {
   uint64_t since = UINT64_MAX;
   for (const uint64_t hour : hours) since = std::min(since, hours_[hour].serial);
   const Time asked_at = now();
-  const Slots found = destination_.cursors(
-      marker(), Period{hours.front() * kHourSeconds, (hours.back() + 1) * kHourSeconds,
+  const Slots found = list_all(Period{hours.front() * kHourSeconds, (hours.back() + 1) * kHourSeconds,
                        since == 0 ? std::nullopt : std::optional(since)});
   for (const auto& [slot, cursor] : logs_of(found)) {
     note(cursor);

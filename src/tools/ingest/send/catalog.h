@@ -28,13 +28,13 @@ struct Family {
   Retained retained;
 };
 
-// What the cluster has from one sensor. Borrows the destination. Thread-safe.
+// What the cluster has from one sensor, and the logs of some others. Borrows the destination. Thread-safe.
 class Catalog {
  public:
   // Keeps this process's other threads from a family for as long as it lives.
   using Lease = std::shared_ptr<void>;
 
-  Catalog(Destination& destination, std::string sensor);
+  Catalog(Destination& destination, std::string sensor, std::vector<std::string> other_sensors = {});
 
   // Must come first, and when no other call is under way. Returns whether the cluster has resumed
   // since the call before, and so may have lost rows.
@@ -46,7 +46,7 @@ class Catalog {
 
   Family family(uint64_t key);
   Lease lease(uint64_t key);
-  uint64_t key_of(const std::string& producer) const;
+  static uint64_t key_of(const std::string& producer);
 
   // The logs that begin in the period, as they are now.
   std::vector<Cursor> logs_in(Period period);
@@ -90,12 +90,14 @@ class Catalog {
   };
 
   std::string marker() const { return sensor_ + ':'; }
+  Slots list_all(Period period);
   void list_old_producers();
   void note(const Cursor& cursor);
   void list(std::span<const uint64_t> hours);
 
   Destination& destination_;
   const std::string sensor_;
+  const std::vector<std::string> other_sensors_;
   std::string epoch_;
   OldProducers old_producers_;
   Time refreshed_at_;

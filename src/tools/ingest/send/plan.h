@@ -13,6 +13,7 @@ struct Plan {
   std::string flags;  // Those that `options` was made from, as text that is equal if they are.
 
   std::string sensor = "log";  // Begins the producers' names.
+  std::vector<std::string> other_sensors;  // A log that has begun under one of these goes on there.
   std::string site;
 
   // Logs with different paths are different logs, so equal exports all count. It is off because a
