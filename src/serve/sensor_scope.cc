@@ -49,11 +49,15 @@ void claim_batch(const Services& services, const Caller& caller, const std::stri
     if (!services.cluster.settings().schema.is_flows())
       throw Error(Code::kInvalid, "this tensor is not of flows, so its batches have no site");
     insist_on_own_rows(*scope, entries);
-    if (sites.empty()) sites = {caller.sites.front()};
   }
-  const ledger::ClaimSensor claim{std::string(ledger::sensor_of(producer)), std::move(sites),
+  ledger::ClaimSensor claim{std::string(ledger::sensor_of(producer)), std::move(sites),
                                   caller.sites};
   if (services.sites.claim(claim)) return;
+  // Only a new sensor needs some site to be the token's own.
+  if (claim.sites.empty()) {
+    claim.sites = {caller.sites.front()};
+    if (services.sites.claim(claim)) return;
+  }
   throw Rejection(
       403, fmt::format("the sensor '{}' has, or may have, sent rows that are not of this token's "
                        "sites, or those have their limit of {} sensors each: take "

@@ -70,8 +70,11 @@ def test_sessions_of_no_length_count_beside_a_rule_that_logs_starts(tmp_path: Pa
     events += [("start", 2000 + it, T + it, 0) for it in range(0, 1500, 50)]
     events.sort(key=lambda it: it[2] + it[3])
     ports = [port for port, _ in entries(tmp_path, header + [line(*it) for it in events[::order]])]
-    assert sorted(it % UNSURE for it in ports) == list(range(2000, 3500))
-    assert set(ports) >= set(range(2100, 3480))
+    counted = [it for it in ports if it < UNSURE]
+    assert {it % UNSURE for it in ports} == set(range(2000, 3500))
+    assert len(counted) == len(set(counted))
+    assert set(counted) >= set(range(2100, 3480))
+    assert len(ports) <= 1530
 
 
 def test_a_flow_begins_no_later_than_its_record_came(tmp_path: Path) -> None:

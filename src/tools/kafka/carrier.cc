@@ -3,13 +3,14 @@
 namespace tidecp::kafka {
 
 Carrier::Carrier(const Run& run, const Cursor& start, Trail& trail, Upload& upload,
-                 Stream::Complain complain, KeyCheck keys)
+                 Stream::Complain complain, KeyCheck keys, Lookout::Reader& lookout)
     : run_(run),
       trail_(trail),
       upload_(upload),
       stream_(run.options, run.policy,
               start.bearings.has_flows ? std::optional(start) : std::nullopt, std::move(complain)),
       keys_(keys),
+      lookout_(lookout),
       cursor_(start) {
   if (!upload.stored()) upload.add({.cursor = start});
 }
@@ -26,12 +27,18 @@ void Carrier::read() {
   silence_ += Fetcher::kWait;
   const auto take = [&](const Message& message, const Mark& mark) {
     if (keys_.is_scattered(message)) stream_.scatter();
-    stream_.read(message, mark);
+    has_ended_ = has_ended_ || !stream_.read(message, mark, [&](std::span<parsers::Row> rows) {
+      const bool goes_on = lookout_.compare(message, rows);
+      if (keys_.has_seen_scattering()) stream_.scatter();
+      return goes_on;
+    });
     silence_ = 0s;
   };
   trail_.follow([&](const Message& first) { keys_.begin_fetch(first); }, take);
+  if (has_ended_) return;
+  if (lookout_.take_is_current() || trail_.is_at_end()) stream_.pause(std::chrono::steady_clock::now());
   if (trail_.is_at_end()) {
-    stream_.pause(std::chrono::steady_clock::now());
+    lookout_.rest();
     if (stream_.is_waiting() && silence_ >= run_.policy.quiet) stream_.stop_waiting();
   }
   pass_on();

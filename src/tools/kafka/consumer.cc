@@ -87,6 +87,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
   std::string name = group_name(source);
   std::optional<Group> group(std::in_place, source, name);
   Placement placement(source, run);
+  Lookout lookout(source, run, placement);
   std::map<size_t, Client> clients;
   std::map<int32_t, Partition> partitions;
   const absl::Cleanup end_together = [&] {
@@ -129,7 +130,7 @@ void consume(const Source& source, const Run& run, const std::atomic<bool>& stop
     for (const int32_t number : own) {
       if (stop) break;
       Client& client = clients.try_emplace(number % run.policy.clients, source).first->second;
-      partitions.try_emplace(number, source, run, placement, client, number);
+      partitions.try_emplace(number, source, run, placement, lookout, client, number);
     }
     if (now() > last_commit + run.policy.commit_interval) {
       group->commit(offsets);

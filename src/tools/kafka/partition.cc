@@ -13,11 +13,12 @@ Time now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Partition::Partition(const Source& source, const Run& run, Placement& placement, Client& client,
+Partition::Partition(const Source& source, const Run& run, Placement& placement, Lookout& lookout, Client& client,
                      int32_t number)
     : source_(source),
       run_(run),
       placement_(placement),
+      lookout_(lookout),
       client_(client),
       number_(number),
       thread_(std::async(std::launch::async, &Partition::work, this)) {}
@@ -53,8 +54,10 @@ void Partition::carry() {
   const Cursor start = upload.stored() ? *upload.stored() : *first_;
   Trail trail(client_, number_, run_.policy, start, std::bind_front(&Partition::meet_gap, this),
               std::bind_front(&Partition::say, this));
+  const int32_t partitions = client_.partitions();
+  Lookout::Reader lookout(lookout_, number_, partitions, [this] { return order_ == Order::kCarry; });
   Carrier carrier(run_, start, trail, upload, std::bind_front(&Partition::complain, this),
-                  KeyCheck(placement_, run_.policy, number_, client_.partitions()));
+                  KeyCheck(placement_, run_.policy, number_, partitions), lookout);
   std::exception_ptr gap;
   const auto read = [&] {
     try {
@@ -71,6 +74,7 @@ void Partition::carry() {
   while (goes_on() || (order_ != Order::kDrop && !upload.is_empty())) {
     const bool reads = goes_on() && !upload.is_full();
     if (reads) outlast(read);
+    if (!goes_on()) lookout.rest();
     outlast([&] { upload.advance(reads ? 0s : kTick); });
     if (upload.stored()) next_offset_ = upload.stored()->needed();
     had_flows_ = start.bearings.has_flows || carrier.progress().flow_rows > 0;

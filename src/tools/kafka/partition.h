@@ -3,7 +3,7 @@
 #include <atomic>
 #include <future>
 
-#include "tools/kafka/placement.h"
+#include "tools/kafka/lookout.h"
 #include "tools/kafka/stream.h"
 #include "tools/kafka/topic.h"
 
@@ -19,7 +19,7 @@ class Partition {
     kDrop,    // End as soon as no request is under way.
   };
 
-  Partition(const Source& source, const Run& run, Placement& placement, Client& client,
+  Partition(const Source& source, const Run& run, Placement& placement, Lookout& lookout, Client& client,
             int32_t number);
   Partition(const Partition&) = delete;
   ~Partition();
@@ -54,6 +54,7 @@ class Partition {
   const Source& source_;
   const Run& run_;
   Placement& placement_;
+  Lookout& lookout_;
   Client& client_;
   const int32_t number_;
   std::atomic<Order> order_ = Order::kCarry;

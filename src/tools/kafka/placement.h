@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <mutex>
 
@@ -22,6 +24,11 @@ class Placement {
   // Whether this message or any before it has shown that a key may be in several partitions.
   bool is_scattered(int32_t partition, int32_t partitions, const Message& message);
 
+  bool is_scattered() const { return is_scattered_; }
+
+  // A key other than the exporter may part one router's records of a connection.
+  void note_record(const parsers::Row& row, int32_t partition, int64_t offset);
+
  private:
   struct Sample {
     int64_t next = 0;  // The offset behind those that were looked at, or that nobody will read.
@@ -42,6 +49,13 @@ class Placement {
 
   std::mutex homes_mutex_;
   std::map<std::string, int32_t> homes_;  // The partition of each sampled key.
+
+  struct Seen {
+    int32_t partition = 0;
+    int64_t start = 0;
+    bool src_is_first = false;
+  };
+  absl::flat_hash_map<uint64_t, Seen> connections_;  // By their ends and their router.
 };
 
 // One partition's view of a placement, which it borrows. One thread at a time.
@@ -60,6 +74,8 @@ class KeyCheck {
     ++messages_;
     return placement_.is_scattered(partition_, partitions_, message);
   }
+
+  bool has_seen_scattering() const { return placement_.is_scattered(); }
 
  private:
   Placement& placement_;

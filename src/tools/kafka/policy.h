@@ -30,6 +30,8 @@ struct Policy {
   int64_t sample_messages = 64;
   int64_t longest_turn = 20'000;
 
+  size_t first_records = 6'000'000;  // That a Lookout keeps, in up to 250 MB.
+
   // So many of a partition's broken rows are each reported, and then one in each interval.
   uint64_t listed_faults = 100;
   Duration fault_interval = 10s;

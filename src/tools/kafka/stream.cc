@@ -14,17 +14,19 @@ Stream::Stream(const parsers::Options& options, const Policy& policy, std::optio
       past_(std::make_shared<parsers::Past>(options.limits)),
       reader_(options, {.past = past_, .is_live = true}) {}
 
-void Stream::read(const Message& message, const Mark& mark) {
+bool Stream::read(const Message& message, const Mark& mark, Compare compare) {
+  const bool is_new = !stored_ || message.offset >= stored_->next();
+  const std::span<parsers::Row> rows = parser_.parse(message.payload);
+  if (is_new && !compare(rows)) return false;
   if (!stretch_) begin(message);
   if (ends_stretch(message)) {
     context_ = stretch_->offset;
     stretch_ = {message.offset, message.time, rows_};
   }
 
-  const bool is_new = !stored_ || message.offset >= stored_->next();
   const uint64_t begin = rows_;
   bool has_broken = false;
-  for (parsers::Row& row : parser_.parse(message.payload)) {
+  for (parsers::Row& row : rows) {
     if (row.kind == parsers::Row::Kind::kUnmapped) {
       if (!is_new) continue;
       throw Error(Code::kInvalid, "offset {}: {}", message.offset, row.fault);
@@ -53,10 +55,11 @@ void Stream::read(const Message& message, const Mark& mark) {
   for (const std::string& fault : reader_.take_faults()) complain_(message.offset, fault);
   totals_.messages += is_new;
   // No cursor ends in a message that cannot be read, so a run with other flags may still send it.
-  if (has_broken && rows_ == begin) return;
+  if (has_broken && rows_ == begin) return true;
   spans_.push_back({mark, context_, begin, rows_});
   has_news_ |= is_new;
   collect_flows();
+  return true;
 }
 
 // The brokers may have deleted the start of the context.

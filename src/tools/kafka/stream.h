@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "tensor/entries/entries.h"
@@ -42,7 +44,10 @@ class Stream {
   // As Past::scatter().
   void scatter() { past_->scatter(); }
 
-  void read(const Message& message, const Mark& mark);
+  // `compare` gets the rows of a new message first. If it returns false, so does this, and no
+  // message may follow.
+  using Compare = absl::FunctionRef<bool(std::span<parsers::Row>)>;
+  bool read(const Message& message, const Mark& mark, Compare compare = [](auto /*rows*/) { return true; });
 
   // Whether a flow waits for its opposite, and later flows behind it.
   bool is_waiting() const { return reader_.settled() < rows_; }

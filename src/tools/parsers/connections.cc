@@ -40,12 +40,6 @@ bool may_be_one_call(const Sighting& record) {
          (record.has_windows || (record.packets > 0 && record.end - record.start < kMaxAnswerTime));
 }
 
-// Whether another router may have reported the same flow.
-bool may_be_copy(const Sighting& record) {
-  return record.names_observer && !record.has_count && record.src_port != 0 &&
-         record.phase == Phase::kNone;
-}
-
 // Whether a record in the other direction may be of this connection.
 bool may_answer(const Connection& connection, const Sighting& record) {
   return gap_between(connection, record) <=
@@ -339,7 +333,7 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
                                              (was_answered ? kMaxReportGap : kMaxAnswerTime));
   const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
   const Copy copy =
-      std::max({late_copy(has_reply ? nullptr : known, record, ends), counted_late(record, ends),
+      std::max({late_copy(has_reply ? nullptr : known, record, ends), counted_late(record, ends), setup_.keeps_repeats ? Copy::kNo : record.copy,
                 record.phase == Phase::kBegin
                     ? past_->has_ended(session_of(ends.key, record.id), record.start)
                     : Copy::kNo});
@@ -516,7 +510,7 @@ Copy Connections::late_copy(const Connection* known, const Sighting& record, con
 bool Connections::may_be_forgotten_copy(const Sighting& record, const Ends& ends) const {
   const Start start{ends.key, record.start, record.observer, ends.src_is_first};
   return may_be_copy(record) &&
-         (past_->departed().has_copy(start, record.skew()) || past_->may_lack_copy(start, record));
+         (record.copy != Copy::kNo || past_->departed().has_copy(start, record.skew()) || past_->may_lack_copy(start, record));
 }
 
 // For the beginning of a connection that stays open.
@@ -732,7 +726,7 @@ void Connections::give_last_verdict(Waiting& waiting) {
   }
   // In a log with its newest rows first, a session's beginning would lie below its end.
   if (waiting.began != 0 && standing == Standing::kUnsure && !past_->is_scattered() &&
-      past_->coverage().has_descended_to(waiting.began)) {
+      past_->coverage().has_descended_to(waiting.began) && connection_of(waiting) != nullptr) {
     standing = Standing::kCounts;
   }
 }

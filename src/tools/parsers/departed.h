@@ -8,9 +8,6 @@
 
 namespace tidecp::parsers {
 
-// Whether a record is another observer's copy of a known connection.
-enum class Copy : uint8_t { kNo, kPerhaps, kYes };
-
 // When some observer saw a connection begin.
 struct Start {
   uint64_t ends = 0;

@@ -213,6 +213,11 @@ bool is_any_packet(const Sighting& record) {
          !record.has_count && (record.flags & (kSyn | kAck)) != kSyn;
 }
 
+bool may_be_copy(const Sighting& record) {
+  return record.names_observer && !record.has_count && record.src_port != 0 &&
+         record.phase == Phase::kNone;
+}
+
 void extend(Connection& connection, const Sighting& record) {
   connection.had_syn |= (record.flags & kSyn) != 0;
   connection.had_flags |= record.flags != 0;

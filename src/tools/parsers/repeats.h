@@ -36,6 +36,9 @@ std::optional<int64_t> earliest_forerunner(const Sighting& record);
 // Whether the record is one of any number that its connection has, and shows no beginning.
 bool is_any_packet(const Sighting& record);
 
+// Whether another router may have reported the same flow.
+bool may_be_copy(const Sighting& record);
+
 // Makes `record` the connection's last.
 void extend(Connection& connection, const Sighting& record);
 

@@ -54,6 +54,9 @@ enum class Phase : uint8_t { kNone, kBegin, kInterim, kEnd };
 // The direction that a record shows by itself.
 enum class Way : uint8_t { kUnknown, kRequest, kReply };
 
+// Whether a record is another observer's copy of a known connection.
+enum class Copy : uint8_t { kNo, kPerhaps, kYes };
+
 // What ties a row to the other rows of its connection. A value that the log lacks is zero.
 struct Sighting {
   int64_t start = 0;
@@ -71,6 +74,7 @@ struct Sighting {
   Unit unit = Unit::kUnknown;
   Phase phase = Phase::kNone;
   Way way = Way::kUnknown;
+  Copy copy = Copy::kNo;  // Of a record that another reader stores.
   bool is_sampled = false;
   bool has_start = false;         // `start` is when the flow began, and not when it was logged.
   bool dates_session = false;     // It is an event, and `start` is surely that of its session.

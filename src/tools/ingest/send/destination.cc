@@ -84,7 +84,7 @@ class ToCluster final : public Destination {
     if (!slot.epoch.empty()) query += "&epoch=" + percent_encode(slot.epoch);
     if (settings_.keep && slot.cursor.empty()) query += "&keep=true";
     if (time) query += fmt::format("&time={}", *time);
-    if (!settings_.site.empty() && !entries.empty()) query += "&site=" + settings_.site;
+    if (!settings_.site.empty()) query += "&site=" + settings_.site;
     if (count_unsure(settings_.schema, entries) > 0) {
       require_unsure(entries);
       query += "&unsure=true";

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "tools/parsers/format.h"
+
+namespace tidecp::kafka {
+
+// Where a message lies in its topic. Of two routers' records of one flow, the earlier one counts.
+struct Arrival {
+  int64_t time = 0;  // As in a Message.
+  int32_t partition = 0;
+
+  friend auto operator<=>(const Arrival&, const Arrival&) = default;
+};
+
+// The records of a topic's last minutes that may begin a connection. Thread-safe.
+class FirstRecords {
+ public:
+  explicit FirstRecords(size_t max_size) : max_shard_size_(max_size / kShards + 2) {}
+
+  static bool may_begin(const parsers::Row& row);
+
+  // These take only such rows.
+  void add(const parsers::Row& row, Arrival arrival);
+
+  // Whether another router's record of the flow has come earlier. That is kPerhaps if it has had no
+  // room for the records of that time.
+  parsers::Copy copy_of(const parsers::Row& row, Arrival arrival);
+
+  // Whether the opposite flow began first, and is in another partition.
+  bool has_request(const parsers::Row& row, Arrival arrival);
+
+  // It may drop the records that arrived before then.
+  void keep_from(int64_t time) { keep_from_ = time; }
+
+  void clear();
+
+ private:
+  static constexpr size_t kShards = 64;
+
+  // The first to arrive of those that began in one kMaxSkew, between two ports and in one direction.
+  struct Entry {
+    int64_t time : 44 = 0;
+    int64_t partition : 20 = 0;
+    uint16_t observer = 0;
+    uint32_t start = 0;  // Within that time.
+
+    Arrival arrival() const { return {time, static_cast<int32_t>(partition)}; }
+  };
+
+  struct Shard {
+    std::mutex mutex;
+    absl::flat_hash_map<uint64_t, Entry> entries;
+    size_t room = 0;                 // At this size it drops some.
+    int64_t lost_until = INT64_MIN;  // The latest arrival that it has had no room for.
+  };
+
+  // Hands each one that began within kMaxSkew of the row to `fits`, with its start.
+  template <class Fits>
+  static bool has_near(const Shard& shard, const parsers::Row& row, bool src_is_first, Fits fits);
+
+  void make_room(Shard& shard) const;
+
+  const size_t max_shard_size_;
+  std::atomic<int64_t> keep_from_ = INT64_MIN;
+  std::array<Shard, kShards> shards_;
+};
+
+}  // namespace tidecp::kafka
