@@ -27,7 +27,9 @@
 
 While it samples, a partition waits for the brokers of the others.
 
-**Limits:** A key other than the exporter, such as the source, passes. If a producer stops hashing while a consumer runs, a partition that a hash leads to by chance passes until that consumer has read a message of another. After partitions are added, old messages lie in the wrong place, and the topic is doubted until a restart no longer reads those.
+A key other than the exporter, such as the source, passed all of this. It now shows when [one router's records of a connection lie in two partitions](../routers-in-different-partitions.md).
+
+**Limits:** Such a key still passes if the rows name no router. If a producer stops hashing while a consumer runs, a partition that a hash leads to by chance passes until that consumer has read a message of another. After partitions are added, old messages lie in the wrong place, and the topic is doubted until a restart no longer reads those.
 
 **Cost:** A producer that picks its partition by number and sets no key looks the same, and gets unsure rows too. The tests' own producer is one, and sets keys only for the traffic that goes between like ports.
 

@@ -14,7 +14,8 @@ void get_sensors(const Services& services, Call& call) {
     if (it.entries == 0) continue;
     json::array sites;
     for (const std::string& site : it.sites) {
-      if (!site.empty() && site != ledger::Sensor::kUnknownSites && site != ledger::Sensor::kAllNoted &&
+      if (!site.empty() && site != ledger::Sensor::kUnknownSites &&
+          site != ledger::Sensor::kAllNoted &&
           (!caller.is_bound() || std::ranges::binary_search(caller.sites, site)))
         sites.emplace_back(site);
     }

@@ -51,7 +51,7 @@ void claim_batch(const Services& services, const Caller& caller, const std::stri
     insist_on_own_rows(*scope, entries);
   }
   ledger::ClaimSensor claim{std::string(ledger::sensor_of(producer)), std::move(sites),
-                                  caller.sites};
+                            caller.sites};
   if (services.sites.claim(claim)) return;
   // Only a new sensor needs some site to be the token's own.
   if (claim.sites.empty()) {

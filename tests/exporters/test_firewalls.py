@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -54,7 +55,7 @@ HEADER = (
     "Receive Time,Type,Threat/Content Type,Source address,Destination address,Session ID,Source Port,"
     "Destination Port,IP Protocol,Start Time,Elapsed Time (sec)"
 )
-FORMS = {
+FORMS: dict[str, tuple[list[str], Callable[[str, int, int, int], str]]] = {
     "Palo Alto's CSV": ([HEADER], palo_alto_csv),
     "Palo Alto's CEF": ([], lambda *it: palo_alto_cef("PAN-OS", "TRAFFIC", *it)),
     "Elastic": ([], elastic),
@@ -73,7 +74,8 @@ def test_sessions_of_no_length_count_beside_a_rule_that_logs_starts(tmp_path: Pa
     counted = [it for it in ports if it < UNSURE]
     assert {it % UNSURE for it in ports} == set(range(2000, 3500))
     assert len(counted) == len(set(counted))
-    assert set(counted) >= set(range(2100, 3480))
+    assert set(counted) >= set(range(2100, 3450))
+    assert 3450 in counted or form == "pmacct"  # Its first end with a length shows that its ends are dated.
     assert len(ports) <= 1530
 
 

@@ -61,7 +61,7 @@ def provider(start_cluster: StartCluster, tmp_path: Path) -> Provider:
 
 def test_a_sites_logs_go_on_with_any_token(provider: Provider) -> None:
     assert provider.send([], "--site", "south", provider.log("south", 10)).returncode == 0
-    tokens = ["north"], [], ["east", "north"], [], ["north"]
+    tokens: tuple[list[str], ...] = ["north"], [], ["east", "north"], [], ["north"]
     for turn, sites in enumerate(tokens, 1):
         logs = [provider.log(f"north{it}", 10 * turn) for it in range(turn)]
         assert provider.send(sites, "--site", "north", *logs).returncode == 0
@@ -72,7 +72,8 @@ def test_logs_that_began_under_two_sensors_each_go_on(provider: Provider) -> Non
     for sensor in "log", "log.north":
         words = ["--site", "north", provider.log(sensor, 10)] + ["--sensor", sensor] * (sensor != "log")
         assert provider.send([], *words).returncode == 0
-    for rows, sites in (20, ["north"]), (30, []):
+    turns: dict[int, list[str]] = {20: ["north"], 30: []}
+    for rows, sites in turns.items():
         logs = [provider.log(it, rows) for it in ("log", "log.north")]
         assert provider.send(sites, "--site", "north", *logs).returncode == 0
         assert provider.entries() == 2 * rows
@@ -80,7 +81,8 @@ def test_logs_that_began_under_two_sensors_each_go_on(provider: Provider) -> Non
 
 def test_a_maps_logs_go_on_with_any_token_that_has_their_sites(provider: Provider) -> None:
     both = ["north", "south"]
-    for turn, sites in enumerate((both, ["east", *both], [], ["a", "east", *both]), 1):
+    tokens: list[list[str]] = [both, ["east", *both], [], ["a", "east", *both]]
+    for turn, sites in enumerate(tokens, 1):
         logs = [provider.log(f"flows{it}", 10 * turn, both) for it in range(turn)]
         assert provider.send(sites, *provider.map(*both), *logs).returncode == 0
         assert provider.entries() == 2 * 10 * turn * turn
@@ -91,7 +93,8 @@ def test_a_maps_logs_go_on_with_any_token_that_has_their_sites(provider: Provide
 def test_a_topic_goes_on_with_any_token(provider: Provider, tmp_path: Path) -> None:
     both = ["north", "south"]
     with closing(Broker(1)) as broker:
-        for turn, sites in enumerate((both, ["east", *both], []), 1):
+        tokens: list[list[str]] = [both, ["east", *both], []]
+        for turn, sites in enumerate(tokens, 1):
             rows = ({"src": "10.0.0.1", "dst": "192.0.2.1", "port": turn, "ts": T, "exporter": it} for it in both)
             broker.logs[0].write([Batch(tuple(json.dumps(it).encode() for it in rows))])
             words = *provider.access(sites), *provider.map(*both), "--kafka", broker.brokers, "--topic", broker.topic

@@ -173,7 +173,9 @@ def test_the_narrowest_line_names_the_site(tmp_path: Path, written: str) -> None
 
 @pytest.mark.parametrize("written", ["10.9.9.*", "10.9.9.1-9", "10.9.9", "fw-*", "10.9.9.0/33"])
 def test_a_line_that_can_match_nothing_is_refused(tmp_path: Path, written: str) -> None:
-    done = run("ingest", "--dry-run", "--site-map", write(tmp_path / "map", f"{written},north\n*,others\n"), "/dev/null")
+    done = run(
+        "ingest", "--dry-run", "--site-map", write(tmp_path / "map", f"{written},north\n*,others\n"), "/dev/null"
+    )
     assert (done.returncode, "line 1" in done.stderr) == (1, True)
 
 

@@ -4,6 +4,7 @@ import itertools
 import random
 import zlib
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -31,12 +32,12 @@ def back(ends: Ends) -> Ends:
     return ends[2], ends[3], ends[0], ends[1]
 
 
-def rows_of(tmp_path: Path, messages: list[Message]) -> Counter[tuple[str, int]]:
+def rows_of(tmp_path: Path, messages: Sequence[Message]) -> Counter[tuple[str, int]]:
     """How many entries a dry run gives for each source and port."""
     ends = [(T + 5000, it, call(it, (A, 40000 + at, B, 23), T + 5000)) for at, it in enumerate(ROUTERS)]
     with closing(Broker(PARTITIONS)) as broker:
         for partition, log in enumerate(broker.logs):
-            own = (it for it in sorted(messages + ends) if zlib.crc32(it[1].encode()) % PARTITIONS == partition)
+            own = (it for it in sorted([*messages, *ends]) if zlib.crc32(it[1].encode()) % PARTITIONS == partition)
             log.write(Batch((row.encode(),), int(1000 * time), key=key.encode()) for time, key, row in own)
         command = "ingest", "--dry-run", "--kafka", broker.brokers, "--topic", broker.topic
         with running(tmp_path / "log", TIDECP, *command) as consumer:
@@ -60,7 +61,7 @@ def test_each_call_counts_whichever_routers_saw_it(tmp_path: Path, seed: int) ->
 
 @pytest.mark.parametrize("delay", [-0.5, 0, 0.5])
 def test_a_reply_between_like_ports_may_take_another_router(tmp_path: Path, delay: float) -> None:
-    messages = []
+    messages: list[Message] = []
     for number in range(100):
         ends, time = (A, 10000 + number, B, 8443), T + number
         messages.append((time, ROUTERS[1], call(ROUTERS[1], ends, time)))

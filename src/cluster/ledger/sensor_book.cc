@@ -8,7 +8,8 @@ constexpr size_t kMostSitesAtLevel8 = 64;
 bool has_unknown_sites(const Sensor& sensor) {
   const std::set<std::string>& sites = sensor.sites;
   return sites.contains(Sensor::kUnknownSites) ||
-         (sites.size() >= kMostSitesAtLevel8 && sites.contains("") && !sites.contains(Sensor::kAllNoted));
+         (sites.size() >= kMostSitesAtLevel8 && sites.contains("") &&
+          !sites.contains(Sensor::kAllNoted));
 }
 
 bool is_at_level9(const State& state) { return state.roster.protocol() >= kLevel9; }
@@ -28,7 +29,8 @@ bool has_unknown_sites(const State& state, const std::string& sensor) {
   const auto found = state.sensors.sensors.find(sensor);
   const bool is_new = found == state.sensors.sensors.end();
   if (is_new) return has_batches(state, sensor);
-  return is_at_level9(state) ? has_unknown_sites(found->second) : found->second.sites.contains(Sensor::kUnknownSites);
+  return is_at_level9(state) ? has_unknown_sites(found->second)
+                             : found->second.sites.contains(Sensor::kUnknownSites);
 }
 
 // `ingest` takes SENSOR.SITE for a bound token, and would send again what is stored under SENSOR.
@@ -70,7 +72,8 @@ void SensorBook::apply(const Entry& entry, const ClaimSensor& claim) {
   if (is_older) sites.insert(Sensor::kUnknownSites);
   for (const std::string& site : claim.sites) {
     const char* const further = is_at_level9(entry.state) ? Sensor::kUnknownSites : "";
-    if (!sites.contains(site)) sites.insert(sites.size() < most_sites(entry.state) ? site : further);
+    if (!sites.contains(site))
+      sites.insert(sites.size() < most_sites(entry.state) ? site : further);
   }
   if (is_at_level9(entry.state) && sites.contains("")) sites.insert(Sensor::kAllNoted);
 }

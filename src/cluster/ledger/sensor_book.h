@@ -19,8 +19,8 @@ struct Sensor {
   uint64_t entries = 0;
   int64_t last_batch = 0;  // In epoch seconds.
 
-  // Among `sites`, the first stands for any that are not known. The second shows that the empty name
-  // does not, as it did below level 9 beyond 64 sites.
+  // Among `sites`, the first stands for any that are not known. The second shows that the empty
+  // name does not, as it did below level 9 beyond 64 sites.
   static constexpr const char* kUnknownSites = "?";
   static constexpr const char* kAllNoted = "+";
 

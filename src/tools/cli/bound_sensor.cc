@@ -37,7 +37,9 @@ std::vector<Candidate> candidates(const json::value& sensors, std::string_view t
     if (name != (topic.empty() ? sensor : kafka::feed_name(sensor, topic))) continue;
     const json::array& sites = it.at("sites").as_array();
     const bool is_usable = !it.at("entries").is_null();
-    const auto is_named = [&](const json::value& site) { return sensor == plan.sensor + "." + client::plain(site); };
+    const auto is_named = [&](const json::value& site) {
+      return sensor == plan.sensor + "." + client::plain(site);
+    };
     // With a map, the name has any site that the token had, and it may no longer see that one.
     const bool may_be_of_map = plan.options.site_map && sensor.starts_with(plan.sensor + ".") &&
                                (!is_usable || std::ranges::any_of(sites, is_named));
@@ -54,26 +56,32 @@ std::vector<Candidate> candidates(const json::value& sensors, std::string_view t
 void choose_sensors(client::Cluster& cluster, std::string_view topic, Duration patience,
                     ingest::Plan& plan) {
   const std::string bound = first_site_of_token(cluster, patience);
-  const std::string own = bound.empty() ? plan.sensor : plan.sensor + "." + (plan.site.empty() ? bound : plan.site);
+  const std::string own =
+      bound.empty() ? plan.sensor : plan.sensor + "." + (plan.site.empty() ? bound : plan.site);
   if (plan.site.empty() && !plan.options.site_map) {
     plan.sensor = own;
     return;
   }
-  std::vector<Candidate> all = candidates(cluster.get_json("/v1/sensors", patience).at("sensors"), topic, plan);
+  std::vector<Candidate> all =
+      candidates(cluster.get_json("/v1/sensors", patience).at("sensors"), topic, plan);
   // Where a bound token has sent these logs, any other goes on too, so that it can come back. But a
   // map's further sites would lock one site's collector out.
   const auto is_first_choice = [&](const Candidate& it) {
     if (!bound.empty() || !topic.empty()) return it.name == own;
     return it.name != own && (!plan.options.site_map || it.sites > 1);
   };
-  std::ranges::stable_sort(all, {}, [&](const Candidate& it) { return std::pair(!is_first_choice(it), !it.is_usable); });
+  std::ranges::stable_sort(
+      all, {}, [&](const Candidate& it) { return std::pair(!is_first_choice(it), !it.is_usable); });
   if (!all.empty() && !all.front().is_usable) {
-    throw Error(Code::kInvalid,
-                "the sensor '{}' may have these logs, and has sent rows that are not of this token's "
-                "sites. Take a token for all its sites, or give another --sensor and send no old rows again",
-                all.front().name);
+    throw Error(
+        Code::kInvalid,
+        "the sensor '{}' may have these logs, and has sent rows that are not of this token's "
+        "sites. Take a token for all its sites, or give another --sensor and send no old rows "
+        "again",
+        all.front().name);
   }
-  const bool keeps_own = all.empty() || (bound.empty() && topic.empty() && !is_first_choice(all.front()));
+  const bool keeps_own =
+      all.empty() || (bound.empty() && topic.empty() && !is_first_choice(all.front()));
   plan.sensor = keeps_own ? own : all.front().name;
   for (const Candidate& it : all) {
     if (it.name != plan.sensor && it.is_usable) plan.other_sensors.push_back(it.name);

@@ -485,7 +485,8 @@ TEST_F(SeriesTest, HundredsOfRoutersEachGoOnFromTheirOwnLogs) {
   constexpr int kRouters = 200;
   for (const int start : {0, 300, 600, 900}) {
     for (int router = 1; router <= kRouters; ++router) {
-      add("a", {start, 299, start == 0 ? "TCP,APS" : "TCP,AP", router, fmt::format("::{}", router)});
+      add("a",
+          {start, 299, start == 0 ? "TCP,APS" : "TCP,AP", router, fmt::format("::{}", router)});
       send();
     }
   }

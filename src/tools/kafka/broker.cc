@@ -138,9 +138,11 @@ bool is_denial(rd_kafka_resp_err_t error) {
 // tell that from a refusal.
 bool is_failed_login(rd_kafka_resp_err_t error, std::string_view text) {
   const auto is_said = [&](std::string_view words) { return text.find(words) != text.npos; };
-  const bool is_lost = is_said("unexpected eof") || is_said(rd_kafka_err2str(RD_KAFKA_RESP_ERR__TRANSPORT)) ||
+  const bool is_lost = is_said("unexpected eof") ||
+                       is_said(rd_kafka_err2str(RD_KAFKA_RESP_ERR__TRANSPORT)) ||
                        is_said(rd_kafka_err2str(RD_KAFKA_RESP_ERR__TIMED_OUT));
-  return (error == RD_KAFKA_RESP_ERR__AUTHENTICATION || error == RD_KAFKA_RESP_ERR__SSL) && !is_lost;
+  return (error == RD_KAFKA_RESP_ERR__AUTHENTICATION || error == RD_KAFKA_RESP_ERR__SSL) &&
+         !is_lost;
 }
 
 Error failure(rd_kafka_resp_err_t error, const char* text = nullptr) {

@@ -36,7 +36,8 @@ void Carrier::read() {
   };
   trail_.follow([&](const Message& first) { keys_.begin_fetch(first); }, take);
   if (has_ended_) return;
-  if (lookout_.take_is_current() || trail_.is_at_end()) stream_.pause(std::chrono::steady_clock::now());
+  if (lookout_.take_is_current() || trail_.is_at_end())
+    stream_.pause(std::chrono::steady_clock::now());
   if (trail_.is_at_end()) {
     lookout_.rest();
     if (stream_.is_waiting() && silence_ >= run_.policy.quiet) stream_.stop_waiting();

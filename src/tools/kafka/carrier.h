@@ -20,7 +20,8 @@ class Carrier {
   // Lets no flow wait for later messages.
   void finish();
 
-  // The upload's last cursor is at a fork, or it has given up a message. From there only a new carrier can go on.
+  // The upload's last cursor is at a fork, or it has given up a message. From there only a new
+  // carrier can go on.
   bool has_ended() const { return has_ended_; }
 
   Stream::Progress progress() const { return stream_.progress(); }

@@ -24,6 +24,7 @@ void Cursor::go_back_to(int64_t offset, int64_t doubted_end, Landmarks landmarks
   rows = kAllRows;
   context = std::min(context, offset);
   origin = -1;
+  prelude.waited_until = 0;
   bearings.needed = offset;
   bearings.landmarks = std::move(landmarks);
 }

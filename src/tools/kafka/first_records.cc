@@ -32,8 +32,8 @@ void FirstRecords::add(const Row& row, Arrival arrival) {
   if (shard.entries.size() >= shard.room) make_room(shard);
   const Entry entry{arrival.time, arrival.partition, record.observer,
                     static_cast<uint32_t>(record.start % kMaxSkew)};
-  Entry& kept =
-      shard.entries.try_emplace(key_of(row, row.ends.src_is_first, record.start), entry).first->second;
+  Entry& kept = shard.entries.try_emplace(key_of(row, row.ends.src_is_first, record.start), entry)
+                    .first->second;
   if (arrival < kept.arrival()) kept = entry;
 }
 
@@ -67,7 +67,8 @@ Copy FirstRecords::copy_of(const Row& row, Arrival arrival) {
   Shard& shard = shards_[row.ends.key % kShards];
   const std::scoped_lock lock(shard.mutex);
   const auto is_original = [&](const Entry& it, int64_t /*start*/) {
-    return it.partition != arrival.partition && it.observer != row.sighting->observer && it.arrival() < arrival;
+    return it.partition != arrival.partition && it.observer != row.sighting->observer &&
+           it.arrival() < arrival;
   };
   if (has_near(shard, row, row.ends.src_is_first, is_original)) return Copy::kYes;
   // No record arrives before its flow has begun.

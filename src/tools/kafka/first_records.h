@@ -43,7 +43,8 @@ class FirstRecords {
  private:
   static constexpr size_t kShards = 64;
 
-  // The first to arrive of those that began in one kMaxSkew, between two ports and in one direction.
+  // The first to arrive of those that began in one kMaxSkew, between two ports and in one
+  // direction.
   struct Entry {
     int64_t time : 44 = 0;
     int64_t partition : 20 = 0;

@@ -30,15 +30,19 @@ bool names_router(const Row& row) {
 
 bool Lookout::Reader::compare(const Message& message, std::span<Row> rows) {
   if (partitions_ == 1 || std::ranges::none_of(rows, names_router)) return true;
-  if ((message.time > clear_until_ || round_ != lookout_.round_) && !await(message.time)) return false;
+  if ((message.time > clear_until_ || round_ != lookout_.round_) && !await(message.time))
+    return false;
   const Arrival arrival{message.time, partition_};
   for (Row& row : rows) {
     if (!names_router(row) || !FirstRecords::may_begin(row)) continue;
     parsers::Sighting& record = *row.sighting;
-    const Copy copy = std::max(lookout_.records_.copy_of(row, arrival), is_blind_ ? Copy::kPerhaps : Copy::kNo);
+    const Copy copy =
+        std::max(lookout_.records_.copy_of(row, arrival), is_blind_ ? Copy::kPerhaps : Copy::kNo);
     if (copy == Copy::kYes) copiers_.insert(record.observer);
-    if (copiers_.contains(record.observer)) record.copy = record.has_windows ? std::min(copy, Copy::kPerhaps) : copy;
-    if (row.ends.rise == 0 && record.way == parsers::Way::kUnknown && lookout_.records_.has_request(row, arrival)) {
+    if (copiers_.contains(record.observer))
+      record.copy = record.has_windows ? std::min(copy, Copy::kPerhaps) : copy;
+    if (row.ends.rise == 0 && record.way == parsers::Way::kUnknown &&
+        lookout_.records_.has_request(row, arrival)) {
       record.way = parsers::Way::kReply;
     }
   }
@@ -59,7 +63,8 @@ bool Lookout::Reader::await(int64_t time) {
     is_blind_ = false;
     for (const Tap& tap : lookout_.taps_) {
       const bool is_reading = tap.state == Tap::State::kReading;
-      clear_until_ = std::min(clear_until_, is_reading ? std::max(tap.time, INT64_MIN / 2) - kLead - 1 : present);
+      clear_until_ = std::min(clear_until_,
+                              is_reading ? std::max(tap.time, INT64_MIN / 2) - kLead - 1 : present);
       is_blind_ |= tap.state == Tap::State::kUnreadable;
     }
     if (time <= clear_until_) return true;
@@ -83,7 +88,8 @@ void Lookout::join(int32_t partitions, int64_t time) {
     ++round_;
     from_ = time;
     records_.clear();
-    for (Tap& tap : taps_) std::tie(tap.state, tap.time) = std::pair(Tap::State::kReading, INT64_MIN);
+    for (Tap& tap : taps_)
+      std::tie(tap.state, tap.time) = std::pair(Tap::State::kReading, INT64_MIN);
   }
   while (std::ssize(taps_) < partitions) {
     Tap& tap = taps_.emplace_back(static_cast<int32_t>(taps_.size()));
@@ -124,7 +130,9 @@ void Lookout::watch(Tap& tap, const std::stop_token& stop) {
   int64_t previous = INT64_MIN;
   Time last_answer = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);
-  const auto is_due = [&] { return tap.state != Tap::State::kReading || tap.time <= slowest() + kReadAhead; };
+  const auto is_due = [&] {
+    return tap.state != Tap::State::kReading || tap.time <= slowest() + kReadAhead;
+  };
   for (uint64_t round = 0; changed_.wait(lock, stop, is_due) && !stop.stop_requested();) {
     if (std::exchange(round, round_) != round_) next.reset();
     const int64_t from = from_ = std::max(from_, slowest());
@@ -142,7 +150,8 @@ void Lookout::watch(Tap& tap, const std::stop_token& stop) {
       if (message.time < from - kMemory) return true;
       for (const Row& row : parser.parse(message.payload)) {
         if (!names_router(row)) continue;
-        if (++rows <= run_.policy.longest_turn || row.ends.key % kSampledOneIn == 0) placement_.note_record(row, tap.partition, message.offset);
+        if (++rows <= run_.policy.longest_turn || row.ends.key % kSampledOneIn == 0)
+          placement_.note_record(row, tap.partition, message.offset);
         if (FirstRecords::may_begin(row)) records_.add(row, {message.time, tap.partition});
       }
       return true;
@@ -157,7 +166,8 @@ void Lookout::watch(Tap& tap, const std::stop_token& stop) {
       fetcher.fetch(take);
       last_answer = std::chrono::steady_clock::now();
     } catch (const Error&) {  // The partition's own reader names the cause.
-      if (std::chrono::steady_clock::now() > last_answer + run_.policy.fault_interval) state = Tap::State::kUnreadable;
+      if (std::chrono::steady_clock::now() > last_answer + run_.policy.fault_interval)
+        state = Tap::State::kUnreadable;
       std::this_thread::sleep_for(Fetcher::kWait);
     }
     lock.lock();

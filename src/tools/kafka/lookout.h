@@ -12,8 +12,8 @@
 namespace tidecp::kafka {
 
 // Two routers on one path may have different partitions, and those may have different consumers. So
-// each consumer also reads all partitions by itself, a little ahead of its own readers, and notes the
-// records that may begin a connection. It starts at the first row that names a router. See
+// each consumer also reads all partitions by itself, a little ahead of its own readers, and notes
+// the records that may begin a connection. It starts at the first row that names a router. See
 // journal/routers-in-different-partitions.md. Borrows what it is given. Thread-safe.
 class Lookout {
  public:
@@ -22,7 +22,10 @@ class Lookout {
    public:
     // It waits only while `is_wanted` says so.
     Reader(Lookout& lookout, int32_t partition, int32_t partitions, std::function<bool()> is_wanted)
-        : lookout_(lookout), partition_(partition), partitions_(partitions), is_wanted_(std::move(is_wanted)) {}
+        : lookout_(lookout),
+          partition_(partition),
+          partitions_(partitions),
+          is_wanted_(std::move(is_wanted)) {}
     Reader(const Reader&) = delete;
     ~Reader() { rest(); }
 

@@ -13,8 +13,8 @@ Time now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-Partition::Partition(const Source& source, const Run& run, Placement& placement, Lookout& lookout, Client& client,
-                     int32_t number)
+Partition::Partition(const Source& source, const Run& run, Placement& placement, Lookout& lookout,
+                     Client& client, int32_t number)
     : source_(source),
       run_(run),
       placement_(placement),
@@ -55,7 +55,8 @@ void Partition::carry() {
   Trail trail(client_, number_, run_.policy, start, std::bind_front(&Partition::meet_gap, this),
               std::bind_front(&Partition::say, this));
   const int32_t partitions = client_.partitions();
-  Lookout::Reader lookout(lookout_, number_, partitions, [this] { return order_ == Order::kCarry; });
+  Lookout::Reader lookout(lookout_, number_, partitions,
+                          [this] { return order_ == Order::kCarry; });
   Carrier carrier(run_, start, trail, upload, std::bind_front(&Partition::complain, this),
                   KeyCheck(placement_, run_.policy, number_, partitions), lookout);
   std::exception_ptr gap;

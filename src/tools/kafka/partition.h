@@ -19,8 +19,8 @@ class Partition {
     kDrop,    // End as soon as no request is under way.
   };
 
-  Partition(const Source& source, const Run& run, Placement& placement, Lookout& lookout, Client& client,
-            int32_t number);
+  Partition(const Source& source, const Run& run, Placement& placement, Lookout& lookout,
+            Client& client, int32_t number);
   Partition(const Partition&) = delete;
   ~Partition();
 

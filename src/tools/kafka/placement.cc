@@ -76,15 +76,19 @@ void Placement::note_record(const parsers::Row& row, int32_t partition, int64_t 
   const std::scoped_lock lock(homes_mutex_);
   if (connections_.size() == kMaxConnections) connections_.clear();
   const Seen own{partition, row.sighting->start, row.ends.src_is_first};
-  const Seen& first = connections_.try_emplace(hash(Key{row.ends.key, row.sighting->device}), own).first->second;
+  const Seen& first =
+      connections_.try_emplace(hash(Key{row.ends.key, row.sighting->device}), own).first->second;
   // Equal rows each count, wherever they are.
-  if (first.partition != partition && (first.start != own.start || first.src_is_first != own.src_is_first)) report(partition, offset);
+  if (first.partition != partition &&
+      (first.start != own.start || first.src_is_first != own.src_is_first))
+    report(partition, offset);
 }
 
 void Placement::report(int32_t partition, int64_t offset) {
   if (is_scattered_.exchange(true)) return;
   run_.report.say(fmt::format(
-      "topic {}, partition {}: offset {} was not placed by its exporter, so a connection's records may be "
+      "topic {}, partition {}: offset {} was not placed by its exporter, so a connection's records "
+      "may be "
       "in any partition. Those that do not show its beginning are stored as unsure. Key the "
       "messages by exporter",
       source_.topic, partition, offset));

@@ -51,6 +51,11 @@ bool Stream::read(const Message& message, const Mark& mark, Compare compare) {
     counted_ = reader_.tally();
     spans_.clear();
   }
+  // A later row must not change a flow that was stored without it.
+  next_offset_ = message.offset + 1;
+  if (stored_ && next_offset_ == stored_->prelude.waited_until) {
+    reader_.connections().finish(output_.flows, first_new_row_);
+  }
   if (stored_ && message.offset < stored_->bearings.doubted_end) first_sure_row_ = rows_;
   for (const std::string& fault : reader_.take_faults()) complain_(message.offset, fault);
   totals_.messages += is_new;
@@ -90,6 +95,8 @@ void Stream::pause(Time now) {
 }
 
 void Stream::collect_flows() {
+  if (settled_ != reader_.settled()) waited_until_ = next_offset_;
+  settled_ = reader_.settled();
   for (parsers::Flow& flow : output_.flows) {
     if (flow.record < first_new_row_) continue;
     if (Key& port = flow.cell[flows::kPort]; flow.record < first_sure_row_)
@@ -111,6 +118,7 @@ void Stream::end_piece(uint64_t rows) {
       span.end <= rows ? Cursor::kAllRows : static_cast<int64_t>(rows - span.begin);
   pieces_.push_back(
       {std::exchange(entries_, {}), {span.mark, part, span.context, origin_, past_->prelude()}});
+  pieces_.back().cursor.prelude.waited_until = waited_until_;
   has_news_ = false;
 }
 

@@ -47,7 +47,9 @@ class Stream {
   // `compare` gets the rows of a new message first. If it returns false, so does this, and no
   // message may follow.
   using Compare = absl::FunctionRef<bool(std::span<parsers::Row>)>;
-  bool read(const Message& message, const Mark& mark, Compare compare = [](auto /*rows*/) { return true; });
+  bool read(
+      const Message& message, const Mark& mark,
+      Compare compare = [](auto /*rows*/) { return true; });
 
   // Whether a flow waits for its opposite, and later flows behind it.
   bool is_waiting() const { return reader_.settled() < rows_; }
@@ -100,6 +102,9 @@ class Stream {
   int64_t origin_ = 0;
   uint64_t first_new_row_ = 0;   // The flows of earlier rows are stored, or were given already.
   uint64_t first_sure_row_ = 0;  // Those of earlier rows may be stored too.
+  uint64_t settled_ = 0;  // As the reader last gave it.
+  int64_t next_offset_ = 0;
+  int64_t waited_until_ = 0;  // `next_offset_` when `settled_` last rose.
   std::deque<Span> spans_;       // From the message that the last piece ended in.
   parsers::Output output_;
 

@@ -195,5 +195,48 @@ TEST(Upload, SendsEachPieceOnceThroughBackpressure) {
   EXPECT_EQ(report.finish().sent, 200);
 }
 
+TEST(Stream, ARequestThatComesAfterARestartIsUnsure) {
+  const parsers::Options options;
+  const Policy policy;
+  const std::array rows{R"({"ts":1767225601,"sa":"::2","da":"::1","sp":50051,"dp":40000})",
+                        R"({"ts":1767225600,"sa":"::1","da":"::2","sp":40000,"dp":50051})"};
+  std::optional<Cursor> stored;
+  tensor::Entries all;
+  for (const int64_t end : {1, 2}) {
+    Stream stream(options, policy, stored, [](int64_t, std::string_view) {});
+    for (int64_t offset = 0; offset < end; ++offset) {
+      const Message message{offset, 0, rows[offset]};
+      stream.read(message, Mark::of(message));
+    }
+    stream.stop_waiting();
+    const Piece piece = stream.take_pieces().at(0);
+    if (!piece.entries.empty()) all.append(piece.entries);
+    stored = Cursor::decode(piece.cursor.encode());
+  }
+  EXPECT_EQ(all.keys[flows::kPort], (std::vector{Key{0, 40000}, flows::unsure_port({0, 50051})}));
+}
+
+TEST(Stream, ALiveReplyWaitsForItsRequestThroughAPause) {
+  const parsers::Options options;
+  const Policy policy;
+  Stream stream(options, policy, {}, [](int64_t, std::string_view) {});
+  int64_t offset = 0;
+  Time now;
+  for (const bool is_reply : {true, false}) {
+    for (int port = 10000; port < 10400; ++port) {
+      const std::string text = fmt::format(
+          R"({{"time_flow_start_ns":17672256000{:d}0000000,"src_addr":"::{}","dst_addr":"::{}",)"
+          R"("src_port":{},"dst_port":{},"proto":6,"tcp_flags":27}})",
+          is_reply, 1 + is_reply, 2 - is_reply, is_reply ? 8443 : port, is_reply ? port : 8443);
+      const Message message{offset++, 0, text};
+      stream.read(message, Mark::of(message));
+    }
+    for (int pause = 0; pause < 3; ++pause) stream.pause(now += 500ms);
+  }
+  tensor::Entries all;
+  for (const Piece& piece : stream.take_pieces()) all.append(piece.entries);
+  EXPECT_EQ(all.keys[flows::kPort], std::vector(400, Key{0, 8443}));
+}
+
 }  // namespace
 }  // namespace tidecp::kafka

@@ -181,9 +181,9 @@ bool Connections::has_waited(const Waiting& waiting, Duration time) const {
   return next != pauses_.end() && paused_at_ >= next->time + time;
 }
 
-void Connections::finish(std::vector<Flow>& out) {
+void Connections::finish(std::vector<Flow>& out, uint64_t records) {
   begin_log(out);
-  release(Urge::kEnd, out);
+  release(Urge::kNone, out, records);
 }
 
 void Connections::drop_bare(std::vector<Flow>& out) {
@@ -251,6 +251,7 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
     ends = Ends(record, flow.cell);
   }
 
+  if (known != nullptr && record.phase == Phase::kBegin) meet_lone_end(*known, record, ends);
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
   const bool goes_on = is_same_way && !known->has_only_replies &&
                        (way == Way::kReply || !setup_.keeps_repeats) && continues(*known, record) &&
@@ -266,6 +267,15 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
   if (!goes_on) return judge_first(record, ends, flow, known, way);
   take_beginning(*known, record);
   return Doubt::kNone;
+}
+
+// An end that still waits for its verdict counts, if its beginning comes below it and is left out.
+void Connections::meet_lone_end(const Connection& known, const Sighting& beginning, const Ends& ends) {
+  Waiting* const end = known.phase == Phase::kEnd ? waiting_of(known) : nullptr;
+  if (end != nullptr && end->doubt == Doubt::kLoneEnd &&
+      past_->has_ended(session_of(ends.key, beginning.id), beginning.start) == Copy::kYes) {
+    end->doubt = Doubt::kNone;
+  }
 }
 
 // The beginning of an unsure connection has come after the rest, and counts.
@@ -333,7 +343,8 @@ std::optional<Connections::Doubt> Connections::judge_first(const Sighting& recor
                                              (was_answered ? kMaxReportGap : kMaxAnswerTime));
   const uint16_t unended = is_same_way && record.src_port == 0 ? known->unended : 0;
   const Copy copy =
-      std::max({late_copy(has_reply ? nullptr : known, record, ends), counted_late(record, ends), setup_.keeps_repeats ? Copy::kNo : record.copy,
+      std::max({late_copy(has_reply ? nullptr : known, record, ends), counted_late(record, ends),
+                setup_.keeps_repeats ? Copy::kNo : record.copy,
                 record.phase == Phase::kBegin
                     ? past_->has_ended(session_of(ends.key, record.id), record.start)
                     : Copy::kNo});
@@ -510,7 +521,8 @@ Copy Connections::late_copy(const Connection* known, const Sighting& record, con
 bool Connections::may_be_forgotten_copy(const Sighting& record, const Ends& ends) const {
   const Start start{ends.key, record.start, record.observer, ends.src_is_first};
   return may_be_copy(record) &&
-         (record.copy != Copy::kNo || past_->departed().has_copy(start, record.skew()) || past_->may_lack_copy(start, record));
+         (record.copy != Copy::kNo || past_->departed().has_copy(start, record.skew()) ||
+          past_->may_lack_copy(start, record));
 }
 
 // For the beginning of a connection that stays open.
@@ -694,8 +706,7 @@ void Connections::take_for_reply(Waiting& waiting) {
 // To hold a million rows back doubles the cost of a log, so one that is in order is spared that.
 bool Connections::waits_on(const Waiting& waiting, Urge urge) const {
   const bool awaits_opposite = waiting.doubt != Doubt::kNone;
-  if (urge == Urge::kEnd || (urge == Urge::kPause && (!awaits_opposite || !setup_.is_live ||
-                                                      has_waited(waiting, kLiveWait)))) {
+  if (urge == Urge::kPause && (!awaits_opposite || !setup_.is_live || has_waited(waiting, kLiveWait))) {
     return false;
   }
   const uint64_t waited = entries_ - waiting.position;
@@ -731,8 +742,10 @@ void Connections::give_last_verdict(Waiting& waiting) {
   }
 }
 
-void Connections::release(Urge urge, std::vector<Flow>& out) {
-  for (; judged_ < queue_.size() && (urge == Urge::kEnd || has_verdict(queue_[judged_]));
+// The flows of the first `ended_records` wait for nothing.
+void Connections::release(Urge urge, std::vector<Flow>& out, uint64_t ended_records) {
+  const auto has_ended = [&](const Waiting& it) { return it.flow.record < ended_records; };
+  for (; judged_ < queue_.size() && (has_ended(queue_[judged_]) || has_verdict(queue_[judged_]));
        ++judged_) {
     give_verdict(queue_[judged_]);
   }
@@ -744,7 +757,7 @@ void Connections::release(Urge urge, std::vector<Flow>& out) {
                                                                    : tally_.repeats);
       continue;
     }
-    if (waits_on(waiting, urge)) return;
+    if (!has_ended(waiting) && waits_on(waiting, urge)) return;
     give_last_verdict(waiting);
     give(flow, out);
   }

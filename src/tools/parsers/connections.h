@@ -75,8 +75,8 @@ class Connections {
   // Whether a later pause() may give flows, though no row comes.
   bool awaits_time() const { return !queue_.empty() && queue_.front().doubt != Doubt::kBare; }
 
-  // Appends the flows that still wait.
-  void finish(std::vector<Flow>& out);
+  // Appends the flows that still wait, of all records or of so many.
+  void finish(std::vector<Flow>& out, uint64_t records = UINT64_MAX);
 
   // Zeek's bare rows at the start of a log wait too, since the next rows may show them to be of
   // another log. This counts those as other records.
@@ -125,7 +125,6 @@ class Connections {
   enum class Urge : uint8_t {
     kNone,
     kPause,  // No flow waits on, unless its opposite may be on its way.
-    kEnd,    // Nor does one wait for its verdict.
   };
 
   struct Waiting {
@@ -184,6 +183,7 @@ class Connections {
   bool may_lack_forerunner(const Sighting& record, const Connection* known) const;
   bool shows_beginning(const Sighting& record, const Connection& known) const;
   bool is_lone_end(const Sighting& record);
+  void meet_lone_end(const Connection& known, const Sighting& beginning, const Ends& ends);
   void take_beginning(Connection& connection, const Sighting& record);
   void take_back(const Connection& connection);
   void note_answer(const Sighting& reply, Connection& request);
@@ -199,7 +199,7 @@ class Connections {
   bool waits_on(const Waiting& waiting, Urge urge) const;
   void give_last_verdict(Waiting& waiting);
   bool has_waited(const Waiting& waiting, Duration time) const;
-  void release(Urge urge, std::vector<Flow>& out);
+  void release(Urge urge, std::vector<Flow>& out, uint64_t ended_records = 0);
   void give(Flow flow, std::vector<Flow>& out);
 
   std::shared_ptr<Past> past_;

@@ -51,7 +51,7 @@ enum Role : uint8_t {
   kSamplingRate,
 
   kExporter,  // What a map of sites calls the device, if the log has no kRouter or kObserver.
-  kHost,  // Syslog's, which no column has.
+  kHost,      // Syslog's, which no column has.
 };
 inline constexpr size_t kRequiredRoles = 4;
 inline constexpr size_t kRoles = kHost + 1;

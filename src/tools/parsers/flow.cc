@@ -403,11 +403,16 @@ std::optional<Row> read_site(const Fields& fields, const Options& options, Row& 
   if (names.empty() && !fields[kRouter].empty()) names.push_back(fields[kRouter]);
   const std::optional<Key> site = names.empty() ? std::nullopt : options.site_map->find(names);
   if (!site) {
-    return Row{.kind = Kind::kUnmapped,
-               .seconds = row.seconds,
-               .fault = names.empty()
-                   ? "it names no exporter for the map of sites. Give --column exporter=NAME, or --site"
-                   : fmt::format("the exporter {} is not in the map of sites. Add it, and run again to go on", flows::excerpt(names.front()))};
+    return Row{
+        .kind = Kind::kUnmapped,
+        .seconds = row.seconds,
+        .fault =
+            names.empty()
+                ? "it names no exporter for the map of sites. Give --column exporter=NAME, or "
+                  "--site"
+                : fmt::format(
+                      "the exporter {} is not in the map of sites. Add it, and run again to go on",
+                      flows::excerpt(names.front()))};
   }
   row.cell[kSiteMode] = *site;
   return {};

@@ -104,12 +104,12 @@ Handover::Open Handover::Open::read(wire::Reader& reader) {
 }
 
 void Prelude::write(wire::Writer& writer) const {
-  writer.put(StoredPrelude{.groups = groups, .has_begins = has_begins});
+  writer.put(StoredPrelude{.since = waited_until, .groups = groups, .has_begins = has_begins});
 }
 
 Prelude Prelude::read(wire::Reader& reader) {
   const auto stored = reader.get<StoredPrelude>();
-  return {stored.groups, stored.has_begins == true};
+  return {stored.groups, stored.has_begins == true, stored.since};
 }
 
 }  // namespace tidecp::parsers

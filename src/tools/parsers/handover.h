@@ -74,6 +74,10 @@ struct Prelude {
   uint64_t groups = 0;  // A bit for each group_of() that the feed has had.
   bool has_begins = false;
 
+  // For a partition, the offset behind the last message that its flows have waited for, or 0. It is
+  // stored where 0.7.0 had a time, which no offset reaches.
+  int64_t waited_until = 0;
+
   void write(wire::Writer& writer) const;
   static Prelude read(wire::Reader& reader);
 };

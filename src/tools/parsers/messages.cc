@@ -213,7 +213,8 @@ void Message::add_bare_word(std::string_view word) {
 }
 
 // CEF's header has a version, a vendor, a product and its version, and an event's class and name.
-// Palo Alto's firewalls give a log's subtype and then its type, and its logging service the reverse.
+// Palo Alto's firewalls give a log's subtype and then its type, and its logging service the
+// reverse.
 void Message::add_cef_event(std::string_view header) {
   std::array<std::string_view, 6> fields;
   for (std::string_view& field : fields) {

@@ -206,7 +206,8 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
   if (!row.is_torn) {
     const bool is_report = row.sighting && row.sighting->is_report;
     out.records.push_back({text, lines_, is_report ? 0 : row.seconds});
-    if (row.kind == Kind::kUnmapped) out.records.back().unmapped = &*unmapped_.insert(row.fault).first;
+    if (row.kind == Kind::kUnmapped)
+      out.records.back().unmapped = &*unmapped_.insert(row.fault).first;
     if (std::exchange(follows_header_, false)) {
       out.records.back().header = joined_.emplace_front(header_);
     } else if (std::exchange(opens_array_, false) || (text.starts_with('[') && starts_json(text))) {
@@ -226,9 +227,9 @@ void Reader::take(Row& row, std::string_view text, Output& out) {
     if (row.kind == Kind::kZero && row.sighting)
       connections_.add(row, {.record = index}, lines_, out.flows);
     ++(row.kind == Kind::kPortless ? tally_.portless
-       : row.kind == Kind::kZero ? tally_.zeros
+       : row.kind == Kind::kZero   ? tally_.zeros
        : row.kind == Kind::kRepeat ? tally_.repeats
- : tally_.others);
+                                   : tally_.others);
     return;
   }
   if (row.sighting && row.sighting->unit == Unit::kUnknown) {

@@ -29,7 +29,8 @@ Key key_of_site(std::string_view site) { return {0, site == "-" ? 0 : checksum(s
 
 // Text that is pasted from a web page may have spaces that do not show.
 std::string visible(std::string_view text) {
-  const std::string spaced = absl::StrReplaceAll(to_absl(text), {{"\u00a0", " "}, {"\u202f", " "}, {"\u200b", ""}, {"\ufeff", ""}});
+  const std::string spaced = absl::StrReplaceAll(
+      to_absl(text), {{"\u00a0", " "}, {"\u202f", " "}, {"\u200b", ""}, {"\ufeff", ""}});
   return std::string(trimmed(spaced));
 }
 
@@ -83,7 +84,8 @@ SiteMap SiteMap::parse(std::string_view text) {
         throw Error(Code::kInvalid,
                     "it is not an exporter and a site, under a header `exporter,site` or none");
       }
-      map.add(visible(layout->csv.fields()[layout->exporter]), visible(layout->csv.fields()[layout->site]));
+      map.add(visible(layout->csv.fields()[layout->exporter]),
+              visible(layout->csv.fields()[layout->site]));
     } catch (const Error& error) {
       throw Error(Code::kInvalid, "line {}: {}", at + 1, error.what());
     }
@@ -110,7 +112,8 @@ void SiteMap::add(std::string_view exporter, std::string_view site) {
 Key& SiteMap::place_of(std::string_view exporter, Key site) {
   if (exporter == "*") return others_ ? *others_ : others_.emplace(site);
   if (is_pattern(exporter)) {
-    throw Error(Code::kInvalid, "{} is not an address, a network such as 192.0.2.0/24, or a name", flows::excerpt(exporter));
+    throw Error(Code::kInvalid, "{} is not an address, a network such as 192.0.2.0/24, or a name",
+                flows::excerpt(exporter));
   }
   if (contains(exporter, "/") && address_of(exporter.substr(0, exporter.find('/')))) {
     return networks_.try_emplace(flows::parse_network(exporter).addresses, site).first->second;
@@ -124,7 +127,8 @@ std::optional<Key> SiteMap::find_listed(std::string_view name) const {
   // Of the networks that have it, the narrowest begins last, and ends first among those.
   const std::pair<const flows::KeyRange, Key>* narrowest = nullptr;
   for (const auto& it : networks_) {
-    if (it.first.contains(key) && (narrowest == nullptr || narrowest->first.first < it.first.first)) narrowest = &it;
+    if (it.first.contains(key) && (narrowest == nullptr || narrowest->first.first < it.first.first))
+      narrowest = &it;
   }
   return narrowest != nullptr ? std::optional(narrowest->second) : std::nullopt;
 }
@@ -136,7 +140,8 @@ std::optional<Key> SiteMap::find(std::span<const std::string_view> names) const 
     std::vector<std::string_view> parts;
     if (name.starts_with('[')) {
       split_into(parts, name, absl::ByAnyChar("[]\", \r\n"), absl::SkipEmpty());
-    } else if (const std::string_view host = name.substr(0, name.find(':')); host != name && flows::parse_ipv4(host)) {
+    } else if (const std::string_view host = name.substr(0, name.find(':'));
+               host != name && flows::parse_ipv4(host)) {
       parts = {host};
     }
     for (const std::string_view part : parts) {
@@ -146,7 +151,9 @@ std::optional<Key> SiteMap::find(std::span<const std::string_view> names) const 
   return others_;
 }
 
-bool SiteMap::has_site(std::string_view name) const { return names_.contains(key_of_site(name).low); }
+bool SiteMap::has_site(std::string_view name) const {
+  return names_.contains(key_of_site(name).low);
+}
 
 flows::BatchSites SiteMap::sites_of(const tensor::Entries& entries) const {
   flows::BatchSites sites;

@@ -19,7 +19,7 @@ struct Record {
   std::string text;  // The last field, or for the check against 0.5.0's receipts, the whole row.
   std::shared_ptr<const std::string> header;  // Set only on the first record below a header.
   std::optional<parsers::Flow> flow;          // Unset if the row is left out.
-  const std::string* unmapped = nullptr;  // As in the reader's record.
+  const std::string* unmapped = nullptr;      // As in the reader's record.
   uint64_t digest = 0;  // The flow's part of a cursor's digest, unless unsure.
 
   // The same for an unsure flow that is no stand-in. Release 0.7.0 counted those in a feed's first

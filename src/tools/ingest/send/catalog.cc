@@ -44,8 +44,11 @@ std::vector<SentLog> logs_of(const Slots& found) {
 
 }  // namespace
 
-Catalog::Catalog(Destination& destination, std::string sensor, std::vector<std::string> other_sensors)
-    : destination_(destination), sensor_(std::move(sensor)), other_sensors_(std::move(other_sensors)) {}
+Catalog::Catalog(Destination& destination, std::string sensor,
+                 std::vector<std::string> other_sensors)
+    : destination_(destination),
+      sensor_(std::move(sensor)),
+      other_sensors_(std::move(other_sensors)) {}
 
 // Once the sensor has a cursor, the cluster refuses release 0.5.0. So the marker comes before the
 // list of what that release has sent.
@@ -100,7 +103,8 @@ Family Catalog::family(uint64_t key) {
     family.logs.push_back({std::move(slot), std::move(cursor)});
   }
   for (const std::string& other : other_sensors_) {
-    std::ranges::move(logs_of(destination_.cursors(fmt::format("{}:{:016x}:", other, key))), std::back_inserter(family.logs));
+    std::ranges::move(logs_of(destination_.cursors(fmt::format("{}:{:016x}:", other, key))),
+                      std::back_inserter(family.logs));
   }
   std::ranges::sort(siblings);
   family.free = {fmt::format("{}{}", prefix, siblings.empty() ? 0 : free), "", found.first_seq};
@@ -129,7 +133,8 @@ uint64_t Catalog::key_of(const std::string& producer) {
 Slots Catalog::list_all(Period period) {
   Slots found = destination_.cursors(marker(), period);
   for (const std::string& other : other_sensors_) {
-    std::ranges::move(destination_.cursors(other + ':', period).slots, std::back_inserter(found.slots));
+    std::ranges::move(destination_.cursors(other + ':', period).slots,
+                      std::back_inserter(found.slots));
   }
   return found;
 }
@@ -140,9 +145,7 @@ std::vector<Cursor> Catalog::logs_in(Period period) {
   return cursors;
 }
 
-std::vector<SentLog> Catalog::sent_in(Period period) {
-  return logs_of(list_all(period));
-}
+std::vector<SentLog> Catalog::sent_in(Period period) { return logs_of(list_all(period)); }
 
 std::optional<SentLog> Catalog::find(const std::string& producer) {
   for (SentLog& log : logs_of(destination_.cursors(producer))) {
@@ -209,8 +212,9 @@ void Catalog::list(std::span<const uint64_t> hours) {
   uint64_t since = UINT64_MAX;
   for (const uint64_t hour : hours) since = std::min(since, hours_[hour].serial);
   const Time asked_at = now();
-  const Slots found = list_all(Period{hours.front() * kHourSeconds, (hours.back() + 1) * kHourSeconds,
-                       since == 0 ? std::nullopt : std::optional(since)});
+  const Slots found =
+      list_all(Period{hours.front() * kHourSeconds, (hours.back() + 1) * kHourSeconds,
+                      since == 0 ? std::nullopt : std::optional(since)});
   for (const auto& [slot, cursor] : logs_of(found)) {
     note(cursor);
     trails_[slot.producer] = cursor.trail;

@@ -28,13 +28,15 @@ struct Family {
   Retained retained;
 };
 
-// What the cluster has from one sensor, and the logs of some others. Borrows the destination. Thread-safe.
+// What the cluster has from one sensor, and the logs of some others. Borrows the destination.
+// Thread-safe.
 class Catalog {
  public:
   // Keeps this process's other threads from a family for as long as it lives.
   using Lease = std::shared_ptr<void>;
 
-  Catalog(Destination& destination, std::string sensor, std::vector<std::string> other_sensors = {});
+  Catalog(Destination& destination, std::string sensor,
+          std::vector<std::string> other_sensors = {});
 
   // Must come first, and when no other call is under way. Returns whether the cluster has resumed
   // since the call before, and so may have lost rows.

@@ -3,7 +3,6 @@
 #include <boost/json.hpp>
 #include <thread>
 
-#include "base/protocol.h"
 #include "flows/batch.h"
 #include "flows/unsure.h"
 #include "tools/client/sender.h"
@@ -17,7 +16,6 @@ using client::percent_encode;
 constexpr std::string_view kNoCursors = "/v1/cursors?prefix=::";
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kQuickPatience = 1s;
-constexpr size_t kNamedRows = 3;
 
 // Returns where the next page begins, or empty.
 std::string read_page(const json::value& document, Slots& into) try {
@@ -29,28 +27,14 @@ std::string read_page(const json::value& document, Slots& into) try {
   if (into.epoch.empty()) into.serial = document.at("serial").to_number<uint64_t>();
   into.epoch = json::value_to<std::string>(document.at("epoch"));
   const auto number = [&](std::string_view name) {
-    const json::value* const value = document.as_object().if_contains(name);
-    return value == nullptr || value->is_null() ? 0 : value->to_number<uint64_t>();
+    return document.at(name).is_null() ? 0 : document.at(name).to_number<uint64_t>();
   };
   into.first_seq = number("first_seq");
   into.retained = {number("history_start"), number("complete_from")};
-  const json::value* const next = document.as_object().if_contains("next");
-  return next == nullptr || next->is_null() ? "" : json::value_to<std::string>(*next);
+  const json::value& next = document.at("next");
+  return next.is_null() ? "" : json::value_to<std::string>(next);
 } catch (const std::exception&) {
   throw Error(Code::kCorrupt, "the cluster's list of cursors is malformed");
-}
-
-// The first few, as in "10.0.0.1 to 10.0.0.2 port 443 at 2026-01-01T00:00:00Z".
-std::string name_unsure(const flows::Schema& schema, const tensor::Entries& entries) {
-  std::vector<std::string> names;
-  for (size_t i = 0; i < entries.size() && names.size() < kNamedRows; ++i) {
-    const Key port = entries.keys[flows::kPort][i];
-    if (!flows::is_unsure(port)) continue;
-    const auto label = [&](int mode) { return schema.format_label(mode, entries.keys[mode][i]); };
-    names.push_back(fmt::format("{} to {} port {} at {}", label(flows::kSrc), label(flows::kDst),
-                                flows::plain_port(port).low, label(flows::kHour)));
-  }
-  return fmt::to_string(fmt::join(names, ", "));
 }
 
 class ToCluster final : public Destination {
@@ -85,17 +69,9 @@ class ToCluster final : public Destination {
     if (settings_.keep && slot.cursor.empty()) query += "&keep=true";
     if (time) query += fmt::format("&time={}", *time);
     if (!settings_.site.empty()) query += "&site=" + settings_.site;
-    if (count_unsure(settings_.schema, entries) > 0) {
-      require_unsure(entries);
-      query += "&unsure=true";
-    }
+    if (count_unsure(settings_.schema, entries) > 0) query += "&unsure=true";
     flows::BatchSites sites;
-    if (settings_.site_map && !entries.empty()) {
-      if (!runs_level8()) {
-        throw Error(Code::kUnavailable, "--site-map needs all nodes to run 0.8.0");
-      }
-      sites = settings_.site_map->sites_of(entries);
-    }
+    if (settings_.site_map && !entries.empty()) sites = settings_.site_map->sites_of(entries);
     const tensor::Entries none(settings_.schema.modes());
     const client::Ack ack =
         client::Sender(cluster_, {.patience = settings_.patience, .can_split = can_split})
@@ -136,26 +112,6 @@ class ToCluster final : public Destination {
   }
 
  private:
-  // A cluster never goes back to an older protocol.
-  bool runs_level8() {
-    if (runs_level8_) return true;
-    const json::value document = get("/v1/cluster");
-    const json::value* const protocol = document.as_object().if_contains("protocol");
-    runs_level8_ = protocol != nullptr && protocol->to_number<uint32_t>() >= kLevel8;
-    if (!runs_level8_) std::this_thread::sleep_for(kRetryPause);
-    return runs_level8_;
-  }
-
-  void require_unsure(const tensor::Entries& entries) {
-    if (runs_level8()) return;
-    throw Error(Code::kUnavailable,
-                "{} of its next {} entries are unsure, which the cluster can store only once all "
-                "its nodes run 0.8.0. It can be sent on from here after that upgrade. They begin "
-                "with {}",
-                count_unsure(settings_.schema, entries), entries.size(),
-                name_unsure(settings_.schema, entries));
-  }
-
   // One attempt may take all the time that it is given, on a connection that has gone dead.
   json::value get(std::string_view target) {
     if (settings_.before_request) settings_.before_request();
@@ -174,7 +130,6 @@ class ToCluster final : public Destination {
 
   client::Cluster& cluster_;
   const ClusterSettings settings_;
-  std::atomic<bool> runs_level8_ = false;
 };
 
 }  // namespace

@@ -74,8 +74,7 @@ class Destination {
 
   // Stores the entries and moves the slot's cursor to `cursor`, both or neither. Returns how many
   // of the entries retention leaves out. Throws kConflict unless the cluster had the slot as it is
-  // given, and kTooLarge if `can_split` and there is room only for a smaller batch. Throws
-  // kUnavailable, and names them, if some entries are unsure and the cluster is yet to be upgraded.
+  // given, and kTooLarge if `can_split` and there is room only for a smaller batch.
   virtual Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
                       const tensor::Entries& entries, bool can_split) = 0;
 

@@ -12,7 +12,7 @@ struct Plan {
   parsers::Options options;
   std::string flags;  // Those that `options` was made from, as text that is equal if they are.
 
-  std::string sensor = "log";  // Begins the producers' names.
+  std::string sensor = "log";              // Begins the producers' names.
   std::vector<std::string> other_sensors;  // A log that has begun under one of these goes on there.
   std::string site;
 
