@@ -78,12 +78,19 @@ def test_a_backfill_may_go_on_after_the_upgrade(
 @pytest.mark.previous
 @pytest.mark.skipif("TIDECP_PREVIOUS" not in os.environ, reason="it needs the last release")
 @pytest.mark.parametrize("releases", ["old new new", "old new old new"])
-def test_open_connections_are_handed_on_across_the_upgrade(start_cluster: StartCluster, tmp_path: Path, releases: str) -> None:
+def test_open_connections_are_handed_on_across_the_upgrade(
+    start_cluster: StartCluster, tmp_path: Path, releases: str
+) -> None:
     """The last release cannot read the new rosters, but still finds its own."""
     programs = [Path(os.environ["TIDECP_PREVIOUS"]) if it == "old" else TIDECP for it in releases.split()]
     logs = (
         [
-            nfdump((A, 40000 + it, B, 22), T + 300 * turn + it, tcp_flags="...A...." if turn else "...AP.S.", in_packets=1 if turn else 9)
+            nfdump(
+                (A, 40000 + it, B, 22),
+                T + 300 * turn + it,
+                tcp_flags="...A...." if turn else "...AP.S.",
+                in_packets=1 if turn else 9,
+            )
             for it in range(300)
         ]
         for turn in range(len(programs))

@@ -17,7 +17,7 @@ class RefusedIngest : public IngestTest {
     const FakeNode node([&](const FakeNode::Request& request) -> FakeNode::Reply {
       if (request.body().empty())
         return {200, R"({"producers": [], "cursors": [], "serial": 0, "epoch": "a", "next": null,)"
- R"("first_seq": 0, "history_start": null, "complete_from": null})"};
+                     R"("first_seq": 0, "history_start": null, "complete_from": null})"};
       const size_t size =
           flows::decode_batch({}, tensor::Values::kLog1p, flows::kBinaryType, request.body())
               .size();

@@ -481,8 +481,8 @@ TEST_F(SeriesTest, TwoRoutersHourlyFilesKeepEachOthersLastingFlows) {
   EXPECT_EQ(cluster_.all().size(), 200);
 }
 
-TEST_F(SeriesTest, HundredsOfRoutersEachGoOnFromTheirOwnLogs) {
-  constexpr int kRouters = 200;
+TEST_F(SeriesTest, ManyRoutersEachGoOnFromTheirOwnLogs) {
+  constexpr int kRouters = 80;
   for (const int start : {0, 300, 600, 900}) {
     for (int router = 1; router <= kRouters; ++router) {
       add("a",

@@ -54,7 +54,7 @@ bool Stream::read(const Message& message, const Mark& mark, Compare compare) {
   // A later row must not change a flow that was stored without it.
   next_offset_ = message.offset + 1;
   if (stored_ && next_offset_ == stored_->prelude.waited_until) {
-    reader_.connections().finish(output_.flows, first_new_row_);
+    reader_.connections().end_waits(first_new_row_, output_.flows);
   }
   if (stored_ && message.offset < stored_->bearings.doubted_end) first_sure_row_ = rows_;
   for (const std::string& fault : reader_.take_faults()) complain_(message.offset, fault);

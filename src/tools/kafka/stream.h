@@ -102,10 +102,10 @@ class Stream {
   int64_t origin_ = 0;
   uint64_t first_new_row_ = 0;   // The flows of earlier rows are stored, or were given already.
   uint64_t first_sure_row_ = 0;  // Those of earlier rows may be stored too.
-  uint64_t settled_ = 0;  // As the reader last gave it.
+  uint64_t settled_ = 0;         // As the reader last gave it.
   int64_t next_offset_ = 0;
   int64_t waited_until_ = 0;  // `next_offset_` when `settled_` last rose.
-  std::deque<Span> spans_;       // From the message that the last piece ended in.
+  std::deque<Span> spans_;    // From the message that the last piece ended in.
   parsers::Output output_;
 
   tensor::Entries entries_;

@@ -82,9 +82,10 @@ void Connections::begin_log(std::vector<Flow>& out) {
     for (const Handover& handover : setup_.recall(span_)) past_->take_over(handover);
   }
   follows_ = past_->begin_log(span_);
-  for (const auto& [row, flow, line] : std::exchange(held_, {})) {
+  for (const auto& [row, flow, line, ended_records] : std::exchange(held_, {})) {
     tally_.left -= row.kind == Row::Kind::kEntry;
     take(row, flow, line, out);
+    if (ended_records > 0) end_waits(ended_records, out);
   }
 }
 
@@ -104,6 +105,7 @@ void Connections::take(const Row& row, Flow flow, uint64_t line, std::vector<Flo
     if (record.unit != Unit::kUnknown || ends.rise > 0) past_->note_one_way();
     tally_.sampled += record.is_sampled;
     volley = volley_of(record, ends, flow);
+    if (record.phase == Phase::kBegin) meet_lone_end(record, ends);
     const bool gave_reply = gave_reply_;
     doubt = judge(record, ends, flow);
     if (gave_reply_ != gave_reply) late_request_ = line;
@@ -181,9 +183,14 @@ bool Connections::has_waited(const Waiting& waiting, Duration time) const {
   return next != pauses_.end() && paused_at_ >= next->time + time;
 }
 
-void Connections::finish(std::vector<Flow>& out, uint64_t records) {
+void Connections::finish(std::vector<Flow>& out) {
   begin_log(out);
-  release(Urge::kNone, out, records);
+  end_waits(UINT64_MAX, out);
+}
+
+void Connections::end_waits(uint64_t records, std::vector<Flow>& out) {
+  if (held_.empty()) return release(Urge::kNone, out, records);
+  held_.back().ended_records = records;
 }
 
 void Connections::drop_bare(std::vector<Flow>& out) {
@@ -251,7 +258,6 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
     ends = Ends(record, flow.cell);
   }
 
-  if (known != nullptr && record.phase == Phase::kBegin) meet_lone_end(*known, record, ends);
   const bool is_same_way = known != nullptr && known->client_is_first == ends.src_is_first;
   const bool goes_on = is_same_way && !known->has_only_replies &&
                        (way == Way::kReply || !setup_.keeps_repeats) && continues(*known, record) &&
@@ -270,8 +276,9 @@ std::optional<Connections::Doubt> Connections::judge(Sighting record, Ends ends,
 }
 
 // An end that still waits for its verdict counts, if its beginning comes below it and is left out.
-void Connections::meet_lone_end(const Connection& known, const Sighting& beginning, const Ends& ends) {
-  Waiting* const end = known.phase == Phase::kEnd ? waiting_of(known) : nullptr;
+void Connections::meet_lone_end(const Sighting& beginning, const Ends& ends) {
+  const Connection* const known = past_->find(ends.key);
+  Waiting* const end = known != nullptr ? waiting_of(*known) : nullptr;
   if (end != nullptr && end->doubt == Doubt::kLoneEnd &&
       past_->has_ended(session_of(ends.key, beginning.id), beginning.start) == Copy::kYes) {
     end->doubt = Doubt::kNone;
@@ -706,7 +713,8 @@ void Connections::take_for_reply(Waiting& waiting) {
 // To hold a million rows back doubles the cost of a log, so one that is in order is spared that.
 bool Connections::waits_on(const Waiting& waiting, Urge urge) const {
   const bool awaits_opposite = waiting.doubt != Doubt::kNone;
-  if (urge == Urge::kPause && (!awaits_opposite || !setup_.is_live || has_waited(waiting, kLiveWait))) {
+  if (urge == Urge::kPause &&
+      (!awaits_opposite || !setup_.is_live || has_waited(waiting, kLiveWait))) {
     return false;
   }
   const uint64_t waited = entries_ - waiting.position;

@@ -75,8 +75,11 @@ class Connections {
   // Whether a later pause() may give flows, though no row comes.
   bool awaits_time() const { return !queue_.empty() && queue_.front().doubt != Doubt::kBare; }
 
-  // Appends the flows that still wait, of all records or of so many.
-  void finish(std::vector<Flow>& out, uint64_t records = UINT64_MAX);
+  // Appends the flows that still wait.
+  void finish(std::vector<Flow>& out);
+
+  // The flows of so many records wait for no later row.
+  void end_waits(uint64_t records, std::vector<Flow>& out);
 
   // Zeek's bare rows at the start of a log wait too, since the next rows may show them to be of
   // another log. This counts those as other records.
@@ -160,6 +163,7 @@ class Connections {
     Row row;
     Flow flow;
     uint64_t line = 0;
+    uint64_t ended_records = 0;  // As for end_waits().
   };
 
   void begin_log(std::vector<Flow>& out);
@@ -183,7 +187,7 @@ class Connections {
   bool may_lack_forerunner(const Sighting& record, const Connection* known) const;
   bool shows_beginning(const Sighting& record, const Connection& known) const;
   bool is_lone_end(const Sighting& record);
-  void meet_lone_end(const Connection& known, const Sighting& beginning, const Ends& ends);
+  void meet_lone_end(const Sighting& beginning, const Ends& ends);
   void take_beginning(Connection& connection, const Sighting& record);
   void take_back(const Connection& connection);
   void note_answer(const Sighting& reply, Connection& request);
