@@ -57,11 +57,15 @@ void Detours::hear(NodeId from, const Path& back, BytesView body) {
   if (knock.resets != resets_ || known == peers_.end()) return;
   Peer& peer = known->second;
   const bool direct = !back.carrier;
-  if (peer.found && !direct && peer.doubts <= 1) return;
+  if (peer.found && !direct) {
+    if (peer.doubts > 1) peer.offer = back.carrier;
+    return;
+  }
   if (direct && !peer.is_direct() && peer.doubts == 0) connected_at_ = env_.now();
   if (std::exchange(peer.helper, back.carrier) != back.carrier) peer.logged = false;
   peer.found = true;
   peer.doubts = 0;
+  peer.offer.reset();
   changed_->notify();
 }
 
@@ -109,15 +113,18 @@ void Detours::find(std::span<const Way> ways) {
   }
 }
 
+// The peer may only be late. So the first search is direct, and a helper is taken only if no direct
+// echo has come by the next.
 void Detours::search_again(NodeId to) {
   const auto known = peers_.find(to);
-  if (known == peers_.end() || !known->second.found || bypasses_.contains(to) ||
-      env_.now() >= helped_until_)
-    return;
-  if (env_.now() < known->second.next_search) return;
-  known->second.next_search = env_.now() + patience_.value_or(0s) / kKnocksInAPatience;
-  knock(to, known->second.lane, std::nullopt);
-  if (++known->second.doubts == 1) return;  // It may only be late.
+  if (known == peers_.end() || bypasses_.contains(to) || env_.now() >= helped_until_) return;
+  Peer& doubted = known->second;
+  if (!doubted.found || env_.now() < doubted.next_search) return;
+  doubted.next_search = env_.now() + patience_.value_or(0s) / kKnocksInAPatience * 3 / 4;
+  if (doubted.offer)
+    return void(doubted = {.lane = doubted.lane, .found = true, .helper = doubted.offer});
+  knock(to, doubted.lane, std::nullopt);
+  if (++doubted.doubts == 1) return;
   for (size_t tries = 0; tries < std::min(kHelpersForDoubt, peers_.size()); ++tries) {
     const auto& [helper, peer] = *std::next(peers_.begin(), env_.random() % peers_.size());
     if (peer.is_direct() && peer.doubts == 0) knock(to, peer.lane, helper);

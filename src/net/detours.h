@@ -65,7 +65,8 @@ class Detours {
     bool found = false;
     std::optional<NodeId> helper;
     bool logged = false;
-    int doubts = 0;  // Searches since its last echo.
+    int doubts = 0;               // Searches since its last direct echo, or change of way.
+    std::optional<NodeId> offer;  // A helper that has answered meanwhile.
     Time next_search = Time::min();
     bool given_up = false;
 

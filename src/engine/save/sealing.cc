@@ -6,6 +6,7 @@
 #include "engine/attempt/cell_totals.h"
 #include "env/read_only_file.h"
 #include "sealed/verify.h"
+#include "sealed/writer.h"
 
 namespace tidecp::engine {
 namespace {
@@ -94,7 +95,17 @@ std::optional<FileHold> write_files(const Attempt& attempt, Team& team, const Sh
   std::shared_ptr<const FileCache::Draft> draft;
   const auto write = [&] {
     if (!has_cells(share.store, checkpoint.times)) return;
-    draft = site.files.write(share.store, checkpoint.times, insist);
+    try {
+      draft = site.files.write(share.store, checkpoint.times, insist);
+    } catch (const Error& error) {
+      if (error.code() != Code::kIo && error.code() != Code::kFull) throw;
+      // The coded copy is written around a bad disk, and frees more memory than this takes.
+      spdlog::warn("drafting a sealed file in memory, since the disk failed: {}", error.what());
+      const std::shared_ptr<File> file = objects::file_of({});
+      draft = std::make_shared<FileCache::Draft>(FileCache::Draft{
+          sealed::write_file(*file, share.store, checkpoint.times, site.options.files.format),
+          file});
+    }
   };
   std::optional<ledger::SealedFile> mine;
   FileHold hold;

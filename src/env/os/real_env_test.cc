@@ -1,11 +1,14 @@
 #include "env/os/real_env.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "base/bytes.h"
+#include "env/os/descriptor.h"
 #include "env/os/scratch_folder.h"
 
 namespace tidecp::os {
@@ -150,6 +153,21 @@ TEST_F(RealEnvTest, FilesOutliveTheNode) {
   EXPECT_EQ(env_->disk().open("final")->read(2, SIZE_MAX), "hell");
   EXPECT_EQ(env_->disk().open("final")->read(9, 1), "");
   EXPECT_EQ(env_->disk().free_bytes(), 94);
+}
+
+// An open waits for as long as another descriptor has a lease on the file.
+TEST_F(RealEnvTest, ACallThatHangsIsTimedThoughItIsNoRead) {
+  env_->disk().open("leased");
+  const Descriptor leased(::open((options_.dir / "leased").c_str(), O_RDONLY), "leased");
+  ASSERT_NE(std::signal(SIGIO, SIG_IGN), SIG_ERR);
+  ASSERT_EQ(fcntl(leased.get(), F_SETLEASE, F_RDLCK), 0);
+  std::jthread opener([&] { env_->disk().open("leased"); });
+  const Time deadline = env_->now() + 20s;
+  while (env_->disk().waiting_for() < 50ms && env_->now() < deadline) std::this_thread::yield();
+  EXPECT_GE(env_->disk().waiting_for(), 50ms);
+  ASSERT_EQ(fcntl(leased.get(), F_SETLEASE, F_UNLCK), 0);
+  opener.join();
+  EXPECT_EQ(env_->disk().waiting_for(), 0s);
 }
 
 TEST_F(RealEnvTest, ACachedFileIsNeverCreatedAndOutlivesItsName) {

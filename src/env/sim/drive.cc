@@ -62,6 +62,12 @@ class Drive::Inode final : public File {
   // As on a real disk, a write that finds too little room leaves its first part behind.
   void write(uint64_t offset, BytesView bytes) override {
     drive_.access([&] {
+      if (const auto& prefix = drive_.conditions_.failing_prefix) {
+        for (const auto& [name, file] : drive_.names_) {
+          if (file.get() == this && name.starts_with(*prefix))
+            throw Error(Code::kIo, "a write failed");
+        }
+      }
       if (drive_.conditions_.fail_writes) throw Error(Code::kFull, "the disk is full");
       const uint64_t end = offset + bytes.size();
       const uint64_t limit = end <= footprint() ? end : footprint() + drive_.room();

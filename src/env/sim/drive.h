@@ -16,12 +16,13 @@ class Drive final : public Disk {
     Duration latency = 50us;  // Typical, for any call but a sync.
     Duration sync_latency = 1ms;
     uint64_t capacity_bytes = uint64_t{1} << 40;
-    bool hangs = false;                 // No sync ends while this is set.
-    bool reads_hang = false;            // Likewise, no read.
-    std::set<std::string> stuck_files;  // They cannot be removed.
-    bool fail_sync = false;             // The next sync stops the node, and clears this.
-    bool fail_writes = false;           // They throw kFull, whatever free_bytes() says.
-    int failing_reads = 0;              // So many of the next reads throw kIo.
+    bool hangs = false;                         // No sync ends while this is set.
+    bool reads_hang = false;                    // Likewise, no read.
+    std::set<std::string> stuck_files;          // They cannot be removed.
+    std::optional<std::string> failing_prefix;  // Writes to files so named throw kIo.
+    bool fail_sync = false;                     // The next sync stops the node, and clears this.
+    bool fail_writes = false;                   // They throw kFull, whatever free_bytes() says.
+    int failing_reads = 0;                      // So many of the next reads throw kIo.
     bool ignore_sync = false;  // Syncs do nothing: a planted bug, for testing the checkers.
   };
 

@@ -80,6 +80,10 @@ class Links : public Scenario, public testing::WithParamInterface<uint64_t> {
     for (const NodeId one : few) {
       for (const NodeId other : all_but({one})) harm(one, other);
     }
+    tensor::Entries large(flows::kFlowModes);  // Its parts fill packets on most links.
+    for (uint64_t i = 0; i < 200 * nodes; ++i)
+      large.append({{0, mix(i) % 1000}, {0, mix(~i) % 1000}, {0, 443}, {0, 499'000ULL * 3600}}, 1);
+    clients().send_in_background(clients().new_batch("large", std::move(large)));
     world().run_for(20s);
     const std::set<NodeId> sound = all_but(few);
     EXPECT_TRUE(std::ranges::equal(*state().work.workers, sound));

@@ -287,6 +287,16 @@ TEST_F(Sealed, AnHeirWithAFullDiskReadsTheFilesFromTheOthers) {
   cluster().start(4);
 }
 
+TEST_F(Sealed, OneDiskThatFailsEveryWriteOfACopyKeepsNobodyFromSealing) {
+  stream(3, 1, 0);
+  drive(2).conditions().failing_prefix = kCopies;
+  world().run_for(5s);
+  const size_t before = sealed_objects().size();
+  EXPECT_TRUE(
+      world().run_until([&] { return sealed_objects().size() >= before + 2; }, 120s, 100ms));
+  drive(2).conditions() = {};
+}
+
 TEST_F(Sealed, AnUnusedCopyStaysForAWhileAndAnUnknownOneDoesNot) {
   strategy_ = partition::Strategy::kNaive;  // No tile moves, so node 0 needs no file of node 1.
   stream_and_rest(3);
