@@ -261,7 +261,12 @@ TEST_F(Sealed, ALoneNodeSealsAgainFromItsCopyWhenTheCodedOneRots) {
 }
 
 TEST_F(Sealed, ANodeThatWasStoppedTakesItsOwnTilesBack) {
-  stream_and_rest(5);
+  stream(5, 1, 0);
+  // No tile moves for the sake of a few cells.
+  ASSERT_TRUE(
+      world().run_until([&] { return state().latest()->figures.nonzeros > 5000; }, 5min, 100ms));
+  ASSERT_TRUE(clients().finish(120s));
+  world().run_for(30s);
   const partition::Placement before = *state().latest()->placement;
   const auto homes = engine::homes_of(before, state().catalog.checkpoints);
   cluster().terminate(3);
