@@ -19,12 +19,14 @@ struct Evidence {
 }  // namespace
 
 fragments::NodeSet find_breaking(std::span<const NodeId> nodes, const Reports& reports,
-                                 const fragments::NodeSet& voters, size_t least_links) {
+                                 const fragments::NodeSet& voters,
+                                 const fragments::NodeSet& workers, size_t least_links) {
   std::vector<Linked> linked;
   std::vector<BadLink> broken;
   std::vector<uint32_t> rounds;  // Of each of those.
   for (const NodeId node : nodes) {
-    linked.push_back({node, voters.contains(node), 1});
+    // Those that were left out talk mostly to the leader, which must not take their blame.
+    linked.push_back({node, voters.contains(node), workers.contains(node) ? kMaxNodes : 1});
     for (const auto& [peer, when] : reports.at(node).breaks.value) {
       if (!std::ranges::binary_search(nodes, peer)) continue;
       broken.emplace_back(node, peer);
@@ -49,7 +51,8 @@ fragments::NodeSet find_breaking(std::span<const NodeId> nodes, const Reports& r
   bool has_lasted = false;
   for (const auto& [node, evidence] : against) {
     const int count = std::popcount(evidence.rounds);
-    if (evidence.peers.size() < least_links || count < kRepeatedRounds) continue;
+    if (workers.contains(node) && (evidence.peers.size() < least_links || count < kRepeatedRounds))
+      continue;
     breaking.insert(node);
     has_lasted |= count >= kLastingRounds;
   }

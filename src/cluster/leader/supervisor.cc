@@ -244,6 +244,7 @@ void Supervisor::find_breaking_nodes() {
   std::ranges::copy_if(std::views::keys(reports_), std::back_inserter(nodes),
                        [this](NodeId node) { return roll_.is_available(node); });
   breaking_ = find_breaking(nodes, reports_, state_.roster.voters(),
+                            fragments::NodeSet(*state_.work.workers),
                             rpc_.topology().is_wide(roll_.size()) ? kLeastLinksInWideCluster : 1);
   for (const NodeId node : breaking_.list()) {
     if (!state_.is_worker(node) || now < suspicion_.barred_until(node)) continue;
