@@ -94,11 +94,10 @@ std::vector<ShownPattern> PatternFilter::choose(const View& view) const {
   if (version < list->oldest)
     throw Error(Code::kGone, "there was no room to keep the patterns of version {}", version);
   std::vector<ShownPattern> seen;
-  uint64_t newest = 0;
+  const uint64_t newest = list->newest_in(version);
   // The window moves between searches.
   const uint64_t window_start = view.info().window_start.value_or(Key{}).low;
   for (const auto& [pattern, born] : list->in(version)) {
-    if (!pattern->closed.empty()) newest = std::max(newest, pattern->closed.last_seen());
     ShownPattern shown{pattern->id, born, pattern->whole()};
     if (shown.block.last_seen() + period_seconds_ <= window_start) continue;
     if (findings_.scope() == nullptr || narrow(shown, *findings_.scope()))

@@ -25,6 +25,7 @@ void PatternBook::apply(const Entry& entry, const RevisePatterns& revise) {
   if (revise.attempt != state.work.attempt) return;
   patterns::List next = *list;
   next.apply(revise.update, state.next_version());
+  if (state.roster.protocol() >= kLevel9) next.note_newest(state.next_version());
   next.keep_for(retained_in(state), kEarlierLists * most_bytes(state));
   list = Shared(std::move(next));
 }

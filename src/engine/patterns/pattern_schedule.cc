@@ -10,6 +10,9 @@ constexpr Duration kLongestRest = 4min;  // So that what is new shows within fiv
 constexpr Duration kLongestRestInLoad = 15min;
 constexpr Duration kLeastRest = 2s;
 
+// Most feeds have late rows all the time, and these may take a twentieth of it.
+constexpr int kRestsForEachReading = 20;
+
 // A fast feed is searched each time it has brought this share of the window, before that expires.
 constexpr double kGrowth = 0.25;
 constexpr Duration kLeastRestInGrowth = 10s;
@@ -33,15 +36,18 @@ void PatternSchedule::note_round(uint64_t entries) {
   is_outdated_ = true;
 }
 
-void PatternSchedule::note_end(Duration took, bool was_recorded) {
+void PatternSchedule::note_end(Duration took, Outcome outcome) {
   ended_at_ = started_at_.value_or(Time()) + took;
-  is_outdated_ |= !was_recorded;
+  is_outdated_ |= !outcome.was_recorded;
+  lacks_late_rows_ = outcome.lacks_late_rows;
+  if (outcome.has_read_again) next_long_search_ = ended_at_ + kRestsForEachReading * took;
   if (is_for_pause_) spent_in_pauses_ += std::min(took, kMostCharged);
 }
 
 bool PatternSchedule::take_start(const Situation& now) {
   if (!started_at_) started_at_ = ended_at_ = now.now;
   is_outdated_ |= std::exchange(stamp_, now.stamp) != now.stamp;
+  is_outdated_ |= lacks_late_rows_ && may_read_again(now.now);
   const Duration since_start = now.now - *started_at_;
   const Duration rest = now.now - ended_at_;
   if (!is_outdated_ || rest < kLeastRest || (now.loading && since_start < kLongestRestInLoad))

@@ -17,8 +17,17 @@ class PatternSchedule {
     uint64_t stamp = 0;    // It changes with the window and the known-good list.
   };
 
+  struct Outcome {
+    bool was_recorded = true;
+    bool has_read_again = false;   // Periods that had been judged before.
+    bool lacks_late_rows = false;  // There was no time for that.
+  };
+
   void note_round(uint64_t entries);
-  void note_end(Duration took, bool was_recorded);
+  void note_end(Duration took, Outcome outcome);
+
+  // Whether a search that starts now has time to read a large tensor again.
+  bool may_read_again(Time now) const { return now >= next_long_search_; }
 
   // Call it only while no search runs.
   bool take_start(const Situation& now);
@@ -29,6 +38,8 @@ class PatternSchedule {
   uint64_t entries_ = 0;  // Since the last began.
   uint64_t stamp_ = 0;
   bool is_outdated_ = true;
+  bool lacks_late_rows_ = false;
+  Time next_long_search_;
   bool is_for_pause_ = false;
   Duration spent_in_pauses_{};  // Less what has been forgiven.
 };

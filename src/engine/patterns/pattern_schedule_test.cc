@@ -16,7 +16,7 @@ std::vector<int> starts_of(int seconds_apart, int last_batch = 3600) {
     }
     if (!schedule.take_start({Time() + 1s * second, 100'000'000, 1s * (second - batch)})) continue;
     starts.push_back(second);
-    schedule.note_end(1s, true);
+    schedule.note_end(1s, {});
   }
   return starts;
 }
@@ -32,6 +32,20 @@ TEST(PatternSchedule, ASteadyFeedIsSearchedWithinFiveMinutesAndNotMuchMoreOften)
 
 TEST(PatternSchedule, AFeedThatEndsIsSearchedAtOnceAndThenNoMore) {
   EXPECT_EQ(starts_of(1, 100), std::vector{101});
+}
+
+TEST(PatternSchedule, LateRowsThatWerePutOffGetASearchOfTheirOwn) {
+  PatternSchedule schedule;
+  std::vector<int> starts;
+  for (int second = 0; second < 3600; ++second) {
+    const Time now = Time() + 1s * second;
+    if (second == 50) schedule.note_round(100);
+    if (!schedule.take_start({now, 100'000'000, 60s})) continue;
+    starts.push_back(second);
+    const bool has_time = schedule.may_read_again(now);
+    schedule.note_end(10s, {.has_read_again = has_time, .lacks_late_rows = !has_time});
+  }
+  EXPECT_EQ(starts, (std::vector{2, 50, 212}));
 }
 
 TEST(PatternSchedule, AFewEntriesWaitForALongPause) { EXPECT_EQ(starts_of(1, 5), std::vector{50}); }

@@ -47,7 +47,7 @@ void PatternSearches::plan(Plan& plan) {
   if (plan.rules.lacks_files() || latest == nullptr || latest->attempt != plan.attempt.number)
     return;
   command_.republish = !plan.unpublished && state.patterns.list->changed_in > latest->version;
-  if (job_ || state.roster.protocol() < kLevel8 || !plan.attempt.settings.schema.is_flows()) return;
+  if (job_ || !plan.attempt.settings.schema.is_flows()) return;
   command_.start = schedule_.take_start(
       {.now = plan.now(),
        .nonzeros = latest->figures.nonzeros,
@@ -55,6 +55,7 @@ void PatternSearches::plan(Plan& plan) {
        .loading = plan.pace.is_load(),
        .stamp = hash(plan.share.window().first,
                      state.findings.known_good_stamp(worker_.env().wall_seconds()))});
+  command_.may_read_again = command_.start && schedule_.may_read_again(plan.now());
 }
 
 void PatternSearches::note_tallies(std::span<const Tally> /*before*/, std::span<const Tally> now) {
@@ -63,16 +64,26 @@ void PatternSearches::note_tallies(std::span<const Tally> /*before*/, std::span<
   }
 }
 
+void PatternSearches::note_changes(const tensor::Cells& changes) {
+  if (!worker_.attempt.settings.schema.is_flows()) return;
+  const tensor::Labels& bins = changes.labels(flows::kHour);
+  for (const tensor::Index bin : changes.named(flows::kHour)) changed_.insert(bins[bin].low);
+}
+
 bool PatternSearches::before_round(const Step& /*step*/) {
   if (!command_.start) return command_.republish;
   auto search = [store = worker_.share.store, window_start = worker_.share.window().first.low,
-                 detector = detector_](const Attempt& attempt, Team& team) {
+                 detector = detector_, changed = std::exchange(changed_, {}),
+                 may_read_again = command_.may_read_again](const Attempt& attempt, Team& team) {
     Detector::Terms terms{
         .bin_seconds = attempt.settings.schema.bin_seconds(),
-        .memory_bytes = std::max(kLeastBytes, kMemoryShare * attempt.budget().survey)};
+        .memory_bytes = std::max(kLeastBytes, kMemoryShare * attempt.budget().survey),
+        .changed = changed,
+        .may_read_again = may_read_again};
     const Shared<patterns::List> list = locked(attempt.env(), [&]() LOCKED {
       const ledger::State& state = attempt.state();
       terms.known_good_digest = state.findings.known_good_stamp(attempt.env().wall_seconds());
+      terms.clock = attempt.env().wall_seconds();
       terms.window_bins = state.retention.bins;
       terms.limits = {window_start, static_cast<double>(ledger::PatternBook::most_bytes(state))};
       return state.patterns.list;
@@ -82,7 +93,9 @@ bool PatternSearches::before_round(const Step& /*step*/) {
     const Detector::Result after = detector->search(team, store, before, terms);
     // The next search must not start while any worker still uses its detector.
     team.gather(true);
-    return !team.is_root() || record(attempt, before, after);
+    const bool was_recorded = !team.is_root() || record(attempt, before, after);
+    if (!was_recorded) *detector = {};  // The next search must not build on this one.
+    return PatternSchedule::Outcome{was_recorded, after.has_read_again, after.lacks_late_rows};
   };
   worker_.start(job_, std::move(search), Priority::kBackground, Work::kMostlyOnRoot);
   return command_.republish;

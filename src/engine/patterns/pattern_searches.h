@@ -12,6 +12,7 @@ namespace tidecp::engine {
 
 struct PatternCommand {
   bool start = false;
+  bool may_read_again = false;
   bool republish = false;  // Publish a version, though only the patterns have changed.
 };
 
@@ -25,11 +26,13 @@ class PatternSearches : public CommandedJob<PatternCommand> {
   void plan(Plan& plan) override LOCKED;
   void note_tallies(std::span<const Tally> before, std::span<const Tally> now) override LOCKED;
   bool before_round(const Step& step) override;
+  void note_changes(const tensor::Cells& changes) override;
 
  private:
   WorkerState& worker_;
   std::shared_ptr<patterns::Detector> detector_;
-  std::optional<Job<bool>> job_;  // It says whether its patterns were recorded.
+  std::optional<Job<PatternSchedule::Outcome>> job_;
+  std::set<uint64_t> changed_;  // The bins that have had rows since the last search began.
   PatternSchedule schedule_;
 };
 

@@ -9,17 +9,13 @@ namespace {
 
 using history::CellsByTime;
 
-// A bin is *real* with kLeastCells and this share of the mean bin's, and *light* with only the
-// former.
-constexpr double kLeastShareOfMeanBin = 0.01;
-
-// How many older cells one cell of such a bin outweighs. One of any other bin outweighs one.
+// How many older cells one cell of a real bin outweighs, and one of a light bin with kLeastCells.
+// One of any other bin outweighs one.
 constexpr double kWeightIfReal = 500;
 constexpr double kWeightIfLight = 100;
 
 constexpr double kShareOfStrays = 0.1;  // Of the cells.
 
-constexpr uint64_t kMostSkewSeconds = 60;
 constexpr uint64_t kFarFutureSeconds = uint64_t{30} * 24 * 3600;
 
 double sum(CellsByTime::const_iterator first, CellsByTime::const_iterator end) {
@@ -90,7 +86,7 @@ double usual_bin(const Traffic& traffic) {
 
 double weight_of_bin(int64_t cells, double mean) {
   if (cells < kLeastCells) return cells;
-  return cells * (cells < kLeastShareOfMeanBin * mean ? kWeightIfLight : kWeightIfReal);
+  return cells * (flows::is_light(cells, mean) ? kWeightIfLight : kWeightIfReal);
 }
 
 // The ends of the bins that, with those after them, have real traffic. They descend.
@@ -140,7 +136,7 @@ uint64_t move_end(const Traffic& traffic, const CellsByTime& seen, uint64_t end,
     // Only the bins that the end passes pay for that step, so that no cell counts twice.
     const Amount newer = amount_in(seen, end, next, kLeastCells);
     const double cells = amount_in(seen, end, next, 0).cells;
-    const bool is_light = newer.mean() < kLeastShareOfMeanBin * (older + newer).mean();
+    const bool is_light = flows::is_light(newer.mean(), (older + newer).mean());
     if (std::max(cells, newer.cells * (is_light ? kWeightIfLight : kWeightIfReal)) >= older.cells) {
       end = next;
     }
@@ -185,8 +181,7 @@ uint64_t start_of(const Traffic& traffic, uint64_t end, uint64_t bins) {
 }
 
 CellsByTime begun_cells(const Traffic& traffic, CellsByTime cells, int64_t clock) {
-  const uint64_t skew = std::min(traffic.bin_seconds, kMostSkewSeconds);
-  cells.erase(cells.upper_bound({0, clock + skew}), cells.end());
+  cells.erase(cells.upper_bound({0, flows::last_begun(clock, traffic.bin_seconds)}), cells.end());
   return cells;
 }
 

@@ -3,11 +3,12 @@
 // Where the cells say that the window ends. See journal/weighing-expiry.md.
 
 #include "cluster/ledger/history_view.h"
+#include "flows/real_traffic.h"
 #include "history/pack.h"
 
 namespace tidecp::engine {
 
-inline constexpr int64_t kLeastCells = 10;  // Fewer in a bin are strays.
+using flows::kLeastCells;
 
 // The bins that are modelled, or those that are stored. Only the latter's move deletes cells.
 enum class Span : uint8_t { kWindow, kStored };

@@ -1,22 +1,30 @@
 #include "findings/novelty/agenda.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "findings/novelty/memories.h"
-#include "findings/patterns/tracker.h"
+#include "flows/real_traffic.h"
 
 namespace tidecp::patterns {
 namespace {
 
 using Counts = std::vector<std::pair<uint64_t, uint64_t>>;  // Cells by period, ascending.
+using Periods = std::span<const Counts::value_type>;
 
-constexpr size_t kMostClosed = Tracker::kKeptPeriods + kSettlingTicks;
-constexpr size_t kMostOpen = 3;
+constexpr size_t kListedPeriods = 48;
+
+// A fibre of the oldest listed period may be a day old, and was new only if the day before lacked
+// it. No earlier period has a say.
+constexpr size_t kMostRead = kListedPeriods + kRelearntTicks;
+
+constexpr size_t kMostOpen = 15;    // A wrong time zone puts a sensor up to 14 hours ahead.
+constexpr size_t kNearPeriods = 3;  // One period from further ahead may be misdated.
 constexpr double kStrayShare = 0.02;
 constexpr uint64_t kLeastSteadyCells = 30;
-constexpr double kClosingShare = 0.25;  // Later periods have this much of a period that is closed.
-constexpr double kLateShare = 0.25;     // So many late cells have all periods judged again,
-constexpr uint64_t kFewCells = 5'000'000;  // and in so small a tensor any do.
+constexpr double kClosingShare = 0.25;     // Of a usual period's cells.
+constexpr double kLateShare = 0.25;        // So many late cells void all that was judged.
+constexpr uint64_t kFewCells = 5'000'000;  // So many are read again at any time.
 
 // A log begins with a few long connections of earlier hours, which cannot show what is usual.
 // Steady hours before a flood can.
@@ -35,76 +43,156 @@ void drop_early_strays(Counts& periods) {
   periods.erase(periods.begin(), periods.begin() + static_cast<ptrdiff_t>(strays));
 }
 
-// A period is closed once the next have enough cells. So neither a stray row nor a sensor whose
-// clock is far ahead closes it.
-size_t count_closed(const Counts& periods, const Agenda::Situation& now) {
-  for (size_t i = periods.size(); i-- > 0;) {
-    const auto [start, cells] = periods[i];
-    const auto later = std::span(periods).subspan(i + 1);
-    uint64_t next_cells = 0;
-    for (const auto [next, count] : later) {
-      if (later.size() >= kMostOpen || next - start <= kMostOpen * now.period_seconds)
-        next_cells += count;
-    }
-    const uint64_t usual = std::min(cells, periods[i > 0 ? i - 1 : i].second);
-    if (now.listed.closed.contains(start) || next_cells >= kClosingShare * usual) return i + 1;
+// The lower quartile of the last day, which follows neither a flood nor a few light periods.
+double quiet_cells(Periods earlier) {
+  std::vector<uint64_t> counts;
+  for (const auto [start, cells] :
+       earlier.last(std::min<size_t>(earlier.size(), FibreMemory::kTicks))) {
+    if (std::cmp_greater_equal(cells, flows::kLeastCells)) counts.push_back(cells);
   }
-  return 0;
+  std::ranges::sort(counts);
+  return counts.empty() ? 0 : static_cast<double>(counts[counts.size() / 4]);
 }
 
-bool must_judge_again(std::span<const Counts::value_type> closed, const Agenda::Situation& now) {
-  const Progress& listed = now.listed;
-  if (listed.closed.empty() || closed.empty()) return false;
-  uint64_t judged = 0;
-  uint64_t late = 0;
-  for (const auto [start, cells] : closed) {
-    if (start > listed.newest()) break;
-    const auto found = listed.closed.find(start);
-    const uint64_t before = found != listed.closed.end() ? found->second : 0;
-    judged += before;
-    late += cells - std::min(cells, before);
+double sum_of(Periods periods) {
+  const auto counts = std::views::values(periods);
+  return std::accumulate(counts.begin(), counts.end(), 0.0);
+}
+
+struct Front {
+  size_t closed = 0;       // How many periods are.
+  size_t newest_real = 0;  // Its place.
+};
+
+// Only real traffic closes the periods before it, and only with a share of a usual one's cells.
+// Lighter traffic may be that of one sensor whose clock is ahead, so it has to last for longer than
+// such a lead. If nothing has begun by the clock, it is rather the clock that is wrong.
+Front find_front(Periods periods, const Agenda::Situation& now) {
+  const uint64_t begun = flows::last_begun(now.clock, now.period_seconds);
+  Front front;
+  for (size_t i = 1; i < periods.size(); ++i) {
+    const auto [start, cells] = periods[i];
+    if (start > begun && periods[0].first <= begun) break;
+    const double quiet = quiet_cells(periods.first(std::max<size_t>(front.closed, 1)));
+    if (!flows::is_real(static_cast<double>(cells), quiet)) continue;
+    front.newest_real = i;
+    const double usual =
+        std::max<double>(quiet, std::min(periods[i - 1].second, periods[i > 1 ? i - 2 : 0].second));
+    const Periods open = periods.subspan(front.closed, i + 1 - front.closed);
+    const bool is_near = start - periods[i - 1].first <= kNearPeriods * now.period_seconds;
+    if (cells >= kClosingShare * usual && (is_near || open.size() > kNearPeriods)) {
+      front.closed = i;
+    } else if (open.size() > kMostOpen && sum_of(open.subspan(1)) >= quiet) {
+      front.closed = i + 1 - kMostOpen;
+    }
   }
-  if (late > 0 && late >= kLateShare * judged) return true;
-  // Once the oldest period has expired, that would judge by a shorter past.
-  const uint64_t oldest = listed.closed.begin()->first;
-  if (!now.cells.contains(oldest)) return false;
-  const bool began_with_strays = oldest < closed[0].first && closed.size() < kMostClosed;
-  return began_with_strays ||
-         (judged <= kFewCells && (late > 0 || now.known_good != listed.known_good));
+  return front;
+}
+
+Periods up_to(Periods periods, uint64_t last) {
+  return {periods.begin(), std::ranges::upper_bound(periods, last, {}, &Counts::value_type::first)};
+}
+
+// The periods that have had rows since they were judged.
+struct Lateness {
+  Counts periods;
+  double new_cells = 0;
+};
+
+Lateness find_late(Periods judged, const Agenda::Situation& now) {
+  Lateness late;
+  for (const auto [start, cells] : judged) {
+    const auto found = now.listed.closed.find(start);
+    const uint64_t before = found != now.listed.closed.end() ? found->second : 0;
+    if (cells != before || now.changed.contains(start)) late.periods.emplace_back(start, cells);
+    late.new_cells += static_cast<double>(cells - std::min(cells, before));
+  }
+  return late;
+}
+
+void add_starts(Periods periods, std::vector<uint64_t>& starts) {
+  std::ranges::copy(std::views::keys(periods), std::back_inserter(starts));
+}
+
+// All from the stored cells. If those have a past that is not read, a day of them only shows what
+// is usual.
+void judge_all(Periods closed, bool has_past, const Agenda::Situation& now, Agenda& agenda) {
+  agenda.starts_anew = true;
+  agenda.settling_ticks = has_past ? FibreMemory::kTicks : kSettlingTicks;
+  const size_t first = has_past ? FibreMemory::kTicks : 0;
+  add_starts(closed.first(first), agenda.relearnt);
+  add_starts(closed.subspan(first), agenda.closing);
+  agenda.judges_again_from =
+      closed.empty() ? 0 : closed[std::min<size_t>(agenda.settling_ticks, closed.size() - 1)].first;
+  agenda.progress.known_good = now.known_good;
+  if (!has_past) agenda.progress.closed.clear();
 }
 
 }  // namespace
 
 Agenda Agenda::of(const Situation& now) {
-  Counts periods(now.cells.begin(), now.cells.end());
-  drop_early_strays(periods);
-  const size_t end = count_closed(periods, now);
-  const auto closed = std::span(periods).first(end).last(std::min(end, kMostClosed));
+  Counts all(now.cells.begin(), now.cells.end());
+  drop_early_strays(all);
+  const Periods periods = all;
+  const Progress& listed = now.listed;
+  if (periods.empty()) return {.progress = listed};
+  Front front = find_front(periods, now);
 
-  Agenda agenda{.judges_again = must_judge_again(closed, now)};
-  const bool has_judged = !now.listed.closed.empty() && !agenda.judges_again;
-  agenda.starts_anew = !has_judged || now.learnt != now.listed.newest();
-  for (const auto [start, cells] : closed) {
-    if (!has_judged || start > now.listed.newest()) {
-      agenda.closing.push_back(start);
-    } else if (agenda.starts_anew) {
-      agenda.relearnt.push_back(start);
+  const Periods judged_so_far = up_to(periods, listed.newest());
+  const Periods judged = judged_so_far.last(std::min(judged_so_far.size(), kMostRead));
+  const Lateness late = find_late(judged, now);
+  const bool was_led_astray = listed.closed.empty() ||
+                              listed.newest() > periods[front.newest_real].first ||
+                              (now.cells.contains(listed.closed.begin()->first) &&
+                               listed.closed.begin()->first < periods[0].first);
+  const bool is_void =
+      was_led_astray ||
+      (late.new_cells > 0 && late.new_cells >= kLateShare * (sum_of(judged) - late.new_cells));
+  const bool has_expired = !is_void && listed.closed.begin()->first < now.cells.begin()->first;
+  const bool has_forgotten = now.learnt != listed.newest();
+  // With a short window, the workers remember more than the cells can tell.
+  const bool has_all = !has_expired || judged.size() >= kListedPeriods + FibreMemory::kTicks;
+  const bool is_outdated =
+      !late.periods.empty() || (has_all && now.known_good != listed.known_good);
+  const bool has_time = now.may_read_again || sum_of(has_all ? judged : late.periods) <= kFewCells;
+
+  Agenda agenda{.progress = listed};
+  const bool is_far_behind = front.closed > judged_so_far.size() + kMostRead;
+  if (is_void || is_far_behind || (has_all && (has_forgotten || (is_outdated && has_time)))) {
+    if (has_expired) front.closed = std::max(front.closed, judged_so_far.size());
+    const Periods closed = periods.first(front.closed).last(std::min(front.closed, kMostRead));
+    judge_all(closed, has_expired || closed.size() < front.closed, now, agenda);
+    agenda.progress.closed.erase(
+        agenda.progress.closed.lower_bound(closed.empty() ? 0 : closed[0].first),
+        agenda.progress.closed.end());
+  } else {
+    front.closed = std::max(front.closed, judged_so_far.size());
+    add_starts(periods.first(front.closed).subspan(judged_so_far.size()), agenda.closing);
+    if (has_forgotten) {
+      add_starts(judged.last(std::min<size_t>(judged.size(), kRelearntTicks)), agenda.relearnt);
+      agenda.starts_anew = true;
+      agenda.settling_ticks = settling_ticks_of(agenda.relearnt.size());
+    } else if (has_time) {
+      add_starts(late.periods, agenda.late);
+    } else {
+      agenda.puts_off = is_outdated;
     }
   }
-  while (agenda.relearnt.size() > FibreMemory::kTicks)
-    agenda.relearnt.erase(agenda.relearnt.begin());
-  for (size_t i = end; i < std::min(end + kMostOpen, periods.size()); ++i)
-    agenda.open.push_back(periods[i].first);
+  const uint64_t last_open = periods[front.newest_real].first + kMostOpen * now.period_seconds;
+  const Periods open = up_to(periods.subspan(front.closed), last_open - 1);
+  add_starts(open.first(std::min(open.size(), kMostOpen)), agenda.open);
+
+  std::map<uint64_t, uint64_t>& closed = agenda.progress.closed;
+  for (const auto* starts : {&agenda.relearnt, &agenda.late, &agenda.closing}) {
+    for (const uint64_t start : *starts) closed[start] = now.cells.at(start);
+  }
+  while (closed.size() > kMostRead + 1) closed.erase(closed.begin());
   return agenda;
 }
 
-Progress Agenda::outcome(const Situation& now) const {
-  Progress next = now.listed;
-  if (judges_again) next.closed.clear();
-  if (next.closed.empty()) next.known_good = now.known_good;
-  for (const uint64_t start : closing) next.closed[start] = now.cells.at(start);
-  while (next.closed.size() > kMostClosed) next.closed.erase(next.closed.begin());
-  return next;
+uint64_t Agenda::first_listed() const {
+  const std::map<uint64_t, uint64_t>& closed = progress.closed;
+  return closed.size() < kListedPeriods ? 0 : std::prev(closed.end(), kListedPeriods)->first;
 }
 
 }  // namespace tidecp::patterns

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "findings/patterns/pattern.h"
 
@@ -9,23 +10,34 @@ namespace tidecp::patterns {
 // The periods that one search reads, by their starts. The root decides.
 struct Agenda {
   bool starts_anew = false;        // The workers forget all that they have learnt,
-  std::vector<uint64_t> relearnt;  // and learn these again, which have been judged before.
+  uint32_t settling_ticks = 0;     // and take the fibres of so many periods for usual.
+  std::vector<uint64_t> relearnt;  // These are only learnt.
+  std::vector<uint64_t> late;      // Of these, only the fibres that have come since are judged.
   std::vector<uint64_t> closing;   // These are judged and learnt,
   std::vector<uint64_t> open;      // and these only judged.
-  bool judges_again = false;       // `closing` begins with periods that have been judged before.
+
+  std::optional<uint64_t> judges_again_from;  // The patterns that began then or later are void.
+  bool puts_off = false;                      // Late rows must wait for a later search.
+  Progress progress;                          // Once this has been done.
 
   struct Situation {
     std::map<uint64_t, uint64_t> cells;  // Of the whole tensor, by period.
+    std::set<uint64_t> changed;          // The periods that have had rows since they were read.
     Progress listed;                     // That of the listed patterns.
     std::optional<uint64_t> learnt;      // The workers' newest period.
     uint64_t known_good = 0;             // As in Progress.
     uint64_t period_seconds = 0;
+    int64_t clock = INT32_MAX;
+    bool may_read_again = true;  // There is time to read a large tensor again, for late rows.
   };
 
   static Agenda of(const Situation& now);
 
-  // The progress once this has been done.
-  Progress outcome(const Situation& now) const;
+  bool reads_again() const { return starts_anew || !late.empty(); }
+
+  // The oldest of the periods whose patterns are listed. Only those with cells count, so that no
+  // leap of the dates ends a pattern.
+  uint64_t first_listed() const;
 };
 
 }  // namespace tidecp::patterns

@@ -5,6 +5,8 @@
 #include "base/parallel.h"
 #include "findings/novelty/agenda.h"
 #include "findings/novelty/period_pass.h"
+#include "findings/novelty/recount.h"
+#include "findings/novelty/reduce.h"
 
 namespace tidecp::patterns {
 namespace {
@@ -25,17 +27,6 @@ constexpr double kRatesShare = 0.15;
 // not be listed.
 constexpr double kClaimedLists = 16;
 
-// The root's sum of all members' values. Each member decodes only what it is sent.
-template <class Value>
-Value reduce(Team& team, Value mine, auto add) {
-  const auto message = [&] { return team.is_root() ? Bytes() : wire::encode(mine); };
-  team.reduce(message(), [&](BytesView /*earlier*/, BytesView later) {
-    add(mine, wire::decode_message<Value>(later));
-    return message();
-  });
-  return team.is_root() ? std::move(mine) : Value();
-}
-
 CellCounts cells_by_period(const tensor::CellStore& store, uint64_t period_seconds) {
   CellCounts cells;
   for (const auto& [time, count] : store.nonzeros_by_time()) {
@@ -53,6 +44,27 @@ Candidates within(Candidates best, double bytes) {
   }
   return best;
 }
+
+// What all workers have, and have had since their last search.
+struct Census {
+  struct OfPeriod {
+    uint64_t cells = 0;
+    double most_for_each_byte = 0;  // Of any worker's memory.
+  };
+
+  std::map<uint64_t, OfPeriod> periods;
+  std::set<uint64_t> changed;
+  int64_t latest_clock = 0;  // A fast one only lets misdated rows count by their number.
+
+  void add(Census other) {
+    for (const auto& [start, it] : other.periods) {
+      OfPeriod& sum = periods[start];
+      sum = {sum.cells + it.cells, std::max(sum.most_for_each_byte, it.most_for_each_byte)};
+    }
+    changed.merge(other.changed);
+    latest_clock = std::max(latest_clock, other.latest_clock);
+  }
+};
 
 // Each is scored again by what the candidates before it have left it.
 std::vector<Sighting> sightings_of(Claims claims, const Followed& followed,
@@ -89,7 +101,7 @@ std::vector<Sighting> sightings_of(Claims claims, const Followed& followed,
 
 class Detector::Search {
  public:
-  enum class Purpose : uint8_t { kRelearn, kClose, kLook };
+  enum class Purpose : uint8_t { kRelearn, kLate, kClose, kLook };
 
   Search(Detector& own, Team& team, const tensor::CellStore& store, const Terms& terms,
          Tracker& tracker)
@@ -98,20 +110,24 @@ class Detector::Search {
   void read(const Period& period, Purpose purpose, std::span<Memories::Group> groups,
             uint64_t last_source) {
     const Rates::Turn turn{
-        period.tick, period.tick >= kSettlingTicks, purpose != Purpose::kLook,
+        period.tick, period.tick >= kSettlingTicks,
+        purpose == Purpose::kRelearn || purpose == Purpose::kClose,
         static_cast<size_t>(kRatesShare * terms_.memory_bytes / own_.rates_.size())};
     const bool claims = turn.judges && purpose != Purpose::kRelearn;
     if (!claims && !turn.learns) return;
-    const Followed followed = claims ? agree_on_followed(period) : Followed();
-    const PeriodPass::Terms terms{store_,       terms_.known_good, period,
-                                  own_.learnt_, turn.learns,       claims,
-                                  followed,     own_.services_,    last_source};
+    const bool is_late = purpose == Purpose::kLate;
+    const Followed followed = claims && !is_late ? agree_on_followed(period) : Followed();
+    const PeriodPass::Terms terms{store_,      terms_.known_good,
+                                  period,      is_late ? std::span<Period>() : own_.learnt_,
+                                  turn.learns, claims,
+                                  followed,    own_.services_,
+                                  last_source, is_late};
     PeriodPass pass(terms);
     PeriodPass::Counted counted = pass.count(groups, own_.rates_.size() * team_.size());
     // In the first period all fibres are new, which says nothing of rates.
     if (period.tick > 0) {
       const Candidates best = judge_parts(Counts::deal(team_, std::move(counted.by_thread)), turn);
-      if (claims) claim(pass, best, followed, purpose == Purpose::kClose);
+      if (claims) claim(pass, best, followed, purpose);
       if (turn.learns) {
         team_.sum(counted.births_by_port);
         own_.ports_.learn(counted.births_by_port);
@@ -121,7 +137,7 @@ class Detector::Search {
     }
     if (!turn.learns) return;
     own_.learnt_.push_back(period);
-    if (own_.learnt_.size() > FibreMemory::kTicks) own_.learnt_.erase(own_.learnt_.begin());
+    if (own_.learnt_.size() > kRelearntTicks) own_.learnt_.erase(own_.learnt_.begin());
   }
 
  private:
@@ -146,7 +162,7 @@ class Detector::Search {
     return team_.agree(within(std::move(all), kClaimedLists * terms_.limits.bytes));
   }
 
-  void claim(PeriodPass& pass, const Candidates& best, const Followed& followed, bool is_closed) {
+  void claim(PeriodPass& pass, const Candidates& best, const Followed& followed, Purpose purpose) {
     std::vector<Candidate> candidates = best.bursts;
     candidates.insert(candidates.end(), best.fibres.begin(), best.fibres.end());
     std::ranges::stable_partition(candidates, &Candidate::is_outlier);
@@ -156,7 +172,10 @@ class Detector::Search {
         claims.blocks.rbegin()->first.first >= followed.size() + candidates.size()) {
       throw Error(Code::kCorrupt, "a worker has claims of no anchor");
     }
-    tracker_.add(sightings_of(std::move(claims), followed, candidates), is_closed);
+    tracker_.add(sightings_of(std::move(claims), followed, candidates),
+                 purpose == Purpose::kLook   ? Tracker::Stage::kOpen
+                 : purpose == Purpose::kLate ? Tracker::Stage::kLate
+                                             : Tracker::Stage::kClosing);
   }
 
   Detector& own_;
@@ -170,33 +189,42 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
                                   const Terms& terms) {
   const uint64_t seconds = period_seconds(terms.bin_seconds);
 
-  // The cells of each period, and the most that any worker has of it for each byte of its memory.
-  using Census = std::map<uint64_t, std::pair<uint64_t, double>>;
-  Census census;
+  Census census{.latest_clock = terms.clock};
   for (const auto [start, cells] : cells_by_period(store, seconds))
-    census[start] = {cells, static_cast<double>(cells) / terms.memory_bytes};
-  census = reduce(team, census, [](Census& sum, const Census& more) {
-    for (const auto& [start, it] : more)
-      sum[start] = {sum[start].first + it.first, std::max(sum[start].second, it.second)};
-  });
-  Agenda::Situation now{
-      .listed = listed.progress, .known_good = terms.known_good_digest, .period_seconds = seconds};
+    census.periods[start] = {cells, static_cast<double>(cells) / terms.memory_bytes};
+  for (const uint64_t time : terms.changed) census.changed.insert(time / seconds * seconds);
+  census =
+      reduce(team, std::move(census), [](Census& sum, Census more) { sum.add(std::move(more)); });
+  changed_.merge(census.changed);
+  Agenda::Situation now{.changed = changed_,
+                        .listed = listed.progress,
+                        .known_good = terms.known_good_digest,
+                        .period_seconds = seconds,
+                        .clock = census.latest_clock,
+                        .may_read_again = terms.may_read_again};
   if (!learnt_.empty()) now.learnt = learnt_.back().start;
   std::map<uint64_t, uint64_t> last_sources;
-  for (const auto& [start, it] : census) {
-    now.cells[start] = it.first;
-    const double share = kPassShare / (PeriodPass::kCellBytes * it.second);
+  for (const auto& [start, it] : census.periods) {
+    now.cells[start] = it.cells;
+    const double share = kPassShare / (PeriodPass::kCellBytes * it.most_for_each_byte);
     if (share < 1) last_sources[start] = static_cast<uint64_t>(std::ldexp(share, 63)) << 1;
   }
   Agenda agenda;
   std::tie(agenda, last_sources) = team.agree(std::pair(Agenda::of(now), last_sources));
+  // What is not closed yet will be read in any case.
+  changed_.erase(changed_.upper_bound(agenda.puts_off ? listed.progress.newest() : 0),
+                 changed_.end());
 
-  if (agenda.starts_anew) *this = {};
+  if (agenda.starts_anew) {
+    *this = {};
+    memories_ = Memories(agenda.settling_ticks);
+  }
   rates_.resize(Counts::parts_of_member(team.size()));
-  Tracker tracker(team.is_root() ? listed.patterns : Patterns(), seconds, terms.limits);
+  Tracker::Limits limits = terms.limits;
+  limits.window_start = std::max(limits.window_start, agenda.first_listed());
+  Tracker tracker(team.is_root() ? listed.patterns : Patterns(), seconds, limits);
   tracker.forget_open();
-  if (agenda.judges_again && agenda.closing.size() > kSettlingTicks)
-    tracker.forget_from(agenda.closing[kSettlingTicks]);
+  if (agenda.judges_again_from) tracker.forget_from(*agenda.judges_again_from);
 
   using enum Search::Purpose;
   std::vector<Period> coming;
@@ -214,18 +242,31 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   if (to_learn == 0 && learnt_.empty()) coming.clear();
   const uint64_t window =
       terms.window_bins > 0 ? terms.window_bins * terms.bin_seconds / seconds : UINT64_MAX;
+  Search search(*this, team, store, terms, tracker);
+  const auto read = [&](const Period& period, Search::Purpose purpose, std::span<Memories::Group> groups) {
+    const auto last = last_sources.find(period.start);
+    search.read(period, purpose, groups, last != last_sources.end() ? last->second : UINT64_MAX);
+  };
+  // The fibres of an older period may have been forgotten, and would seem new.
+  for (const Period& it :
+       std::span(learnt_).last(std::min<size_t>(learnt_.size(), FibreMemory::kTicks))) {
+    if (it.tick >= kSettlingTicks && std::ranges::binary_search(agenda.late, it.start))
+      read({it.start, seconds, learnt_.back().tick}, kLate, memories_.as_they_are(store));
+  }
   const auto groups = memories_.prepare(store, learnt_, std::span(coming).first(to_learn), window,
                                         kFibresShare * terms.memory_bytes);
-  Search search(*this, team, store, terms, tracker);
   for (size_t i = 0; i < coming.size(); ++i) {
     if (purposes[i] == kLook && learnt_.back().tick + 1 < kSettlingTicks) break;
-    const auto last = last_sources.find(coming[i].start);
-    search.read(coming[i], purposes[i], groups,
-                last != last_sources.end() ? last->second : UINT64_MAX);
+    read(coming[i], purposes[i], groups);
   }
+
+  const Patterns found = std::move(tracker).finish(agenda.progress.newest(), terms.known_good);
+  const auto starts = std::views::keys(now.cells);
+  Stored stored{{starts.begin(), starts.end()}, {agenda.late.begin(), agenda.late.end()}, seconds};
+  if (agenda.starts_anew) stored.changed = {starts.begin(), starts.end()};
+  Patterns counted = recount(team, store, found, listed.patterns, stored);
   if (!team.is_root()) return {};
-  const Progress progress = agenda.outcome(now);
-  return {std::move(tracker).finish(progress.newest(), terms.known_good), progress};
+  return {std::move(counted), agenda.progress, agenda.reads_again(), agenda.puts_off};
 }
 
 size_t Detector::bytes() const {

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
+
 #include "base/team.h"
 #include "findings/novelty/memories.h"
 #include "findings/novelty/rates.h"
@@ -21,11 +23,17 @@ class Detector {
     uint64_t window_bins = 0;    // Zero if none expire.
     double memory_bytes = 1e18;  // For this worker.
     Tracker::Limits limits;
+    int64_t clock = INT32_MAX;
+    std::set<uint64_t>
+        changed;  // The bins in which this worker has had rows since its last search.
+    bool may_read_again = true;  // There is time to read a large tensor again, for late rows.
   };
 
   struct Result {
     Patterns patterns;
     Progress progress;
+    bool has_read_again = false;
+    bool lacks_late_rows = false;  // There was no time to.
   };
 
   // Collective. Judges the periods that have closed since `listed`, and the open ones, and returns
@@ -38,7 +46,9 @@ class Detector {
  private:
   class Search;
 
-  std::vector<Period> learnt_;  // The last day's.
+  std::vector<Period> learnt_;  // The last two days'.
+  std::set<uint64_t>
+      changed_;  // On the root: the closed periods whose late rows have been put off.
   Memories memories_;
   std::vector<Rates> rates_;  // Of each of this worker's parts.
   PortShares ports_;

@@ -96,10 +96,9 @@ Scene many_attacks() {
 
 TEST(Detector, UsualTrafficHasNoPattern) { EXPECT_THAT(Scene(30).search().patterns, IsEmpty()); }
 
-// The beacon stands out from its second hour on.
 TEST(Detector, EachAttackGetsAPatternOfItsOwn) {
   EXPECT_THAT(shapes_of(many_attacks().search()), ElementsAre("100x1x1x1", "120x240x1x2", "1x1x1x1",
-                                                              "1x1x1x8", "1x1x200x1", "1x25x1x1"));
+                                                              "1x1x1x9", "1x1x200x1", "1x25x1x1"));
 }
 
 TEST(Detector, TeamsFindWhatOneMemberDoes) {
@@ -195,6 +194,214 @@ TEST(Detector, StrayRowsOfOtherTimesChangeNothing) {
   EXPECT_EQ(shapes_of(result), shapes_of(many_attacks().search()));
   EXPECT_EQ(result.progress.newest(), time_of(10));
 }
+
+// Searches a scene as it grows, as the workers do.
+struct Watch {
+  const Detector::Result& search(tensor::CellStore store, Detector::Terms terms = {}) {
+    SoloTeam team;
+    return result = detector.search(team, store, result, terms);
+  }
+
+  Detector detector;
+  Detector::Result result;
+};
+
+TEST(Detector, MisdatedHoursEndNoPattern) {
+  for (const uint32_t cells : {1, 100}) {
+    Scene scene = many_attacks();
+    for (uint32_t i = 0; i < cells; ++i) {
+      for (const uint64_t hour : {90'000, 90'001})
+        scene.add(client(i % 40), kServer, 22 + i / 40, hour);
+    }
+    EXPECT_THAT(shapes_of(scene.search()),
+                testing::IsSupersetOf(shapes_of(many_attacks().search())));
+    EXPECT_EQ(scene.search({.clock = time_of(12)}).progress.newest(), time_of(10));
+  }
+}
+
+TEST(Detector, ASearchThatStraysHadLedAheadComesBack) {
+  Scene scene = many_attacks();
+  for (const uint64_t hour : {90'000, 90'001}) scene.add(client(1), kServer, 22, hour);
+  Watch watch;
+  watch.result.progress = scene.search().progress;
+  watch.result.progress.closed.insert({{time_of(11), 100}, {time_of(90'000), 1}});
+  EXPECT_EQ(shapes_of(watch.search(scene.store())), shapes_of(many_attacks().search()));
+  EXPECT_EQ(watch.result.progress.newest(), time_of(10));
+}
+
+TEST(Detector, ASensorWhoseClockIsAheadClosesNoHour) {
+  for (const uint32_t cells : {2, 15}) {
+    Scene scene(10);
+    for (uint64_t hour = 0; hour < 22; ++hour) {
+      for (uint32_t i = 0; i < cells; ++i) scene.add(client(50 + i), kServer, 22, hour);
+    }
+    EXPECT_EQ(scene.search().progress.newest(), time_of(8));
+  }
+}
+
+TEST(Detector, AFeedThatHasBecomeLightIsFollowed) {
+  Scene scene(10);
+  for (uint64_t hour = 10; hour < 50; ++hour) {
+    for (uint32_t i = 0; i < 12; ++i) scene.add(client(i), kServer, 22, hour, 2);
+  }
+  EXPECT_EQ(scene.search().progress.newest(), time_of(48));
+}
+
+// The workers remember more than a short window holds, so they keep that through late rows.
+TEST(Detector, LateRowsOfAShortWindowAreJudgedAndMakeNoDailyJobNew) {
+  Scene scene(40);
+  for (const uint64_t hour : {5, 29}) scene.scan_ports(100, hour, 1, client(1));
+  const auto window_at = [&](uint64_t end) {
+    tensor::CellStore store = scene.store(end);
+    store.drop_before({0, time_of(end - std::min<uint64_t>(end, 20))});
+    return store;
+  };
+  Watch watch;
+  for (uint64_t end = 1; end <= 40; ++end) watch.search(window_at(end));
+  ASSERT_THAT(shapes_of(watch.result), ElementsAre("1x1x100x1"));
+  const Shared<Pattern> first_day = watch.result.patterns[0];
+  for (const uint64_t ports : {50, 70}) {
+    scene.scan_ports(ports, 33);
+    watch.search(window_at(40), {.changed = {time_of(33)}});
+    EXPECT_THAT(shapes_of(watch.result), ElementsAre("1x1x100x1", fmt::format("1x1x{}x1", ports)));
+  }
+  for (const Shared<Pattern>& it : watch.result.patterns)
+    EXPECT_TRUE(it == first_day || it->whole().flows == 120);
+}
+
+TEST(Detector, NewCallersOfAQuietPortAddUp) {
+  Scene scene(20);
+  for (uint64_t hour = 4; hour < 19; ++hour) {
+    for (uint32_t i = 0; i < 5; ++i) scene.add(ipv4(mix(5 * hour + i)), kVictim, 22, hour, 3);
+  }
+  EXPECT_THAT(shapes_of(scene.search()), ElementsAre(testing::MatchesRegex("[67].x1x1x1.")));
+}
+
+struct Row {
+  std::array<Key, 3> labels;
+  uint64_t hour = 0;
+  double flows = 1;
+};
+
+// Daily jobs and irregular callers from the first hour on, and attacks at any time.
+std::vector<Row> draw_rows(std::mt19937_64& random, uint64_t hours) {
+  std::vector<Row> rows;
+  const auto add = [&](uint32_t source, uint32_t host, uint64_t port, uint64_t hour, double flows) {
+    if (hour < hours) rows.push_back({{ipv4(source), ipv4(host), {0, port}}, hour, flows});
+  };
+  for (uint32_t i = 0; i < 30; ++i) {
+    for (uint64_t hour = 0; hour < hours; hour += 1 + random() % (random() % 4 == 0 ? 12 : 2))
+      add(0x0a500000 + i, 0x14000304 + (i << 16), 443, hour, 1 + random() % 3);
+    for (uint64_t hour = 1; hour < hours; hour += 24)
+      add(0x0a510001, 0x0a520000 + i, 2200, hour, 3);
+  }
+  for (uint32_t attack = 0; attack < hours / 5; ++attack) {
+    const uint32_t own = 0x30000000 + (attack << 16);
+    const uint64_t first = 3 + random() % hours;
+    const uint64_t kind = random() % 3;
+    const uint64_t length = 1 + random() % (kind == 0 ? 15 : 3);
+    for (uint64_t hour = first; hour < first + length; ++hour) {
+      for (uint32_t i = 0; i < (kind == 0 ? 1 : 40); ++i) {
+        if (kind == 0 && random() % 5 == 0) continue;
+        add(own + (kind == 1 ? i : 0), own + 0x10000000 + (kind == 2 ? i : 0), 5000 + attack, hour,
+            3);
+      }
+    }
+  }
+  return rows;
+}
+
+// All that a reader is shown of each pattern's labels, hours and figures.
+std::multiset<std::string> figures_of(const Detector::Result& result) {
+  std::multiset<std::string> all;
+  for (const Shared<Pattern>& it : result.patterns) {
+    const Block block = it->whole();
+    all.insert(fmt::format("{:x} {}x{}x{} from {} to {}: {} hours, {} cells, {} flows",
+                           block.factors[kSrc].span.first.low, block.label_count(kSrc),
+                           block.label_count(kDst), block.label_count(kPort),
+                           (block.first_seen - kStart) / 3600, (block.last_seen() - kStart) / 3600,
+                           block.periods.size(), block.cells, block.flows));
+  }
+  return all;
+}
+
+void expect_figures_of_own_cells(const Block& block, std::span<const Row> rows) {
+  const auto has = [&](int mode, const Row& row) {
+    return std::ranges::count(block.factors.at(mode).loadings, row.labels.at(mode),
+                              &Loading::label) > 0;
+  };
+  std::set<std::pair<std::array<Key, 3>, uint64_t>> cells;
+  std::set<uint64_t> hours;
+  double flows = 0;
+  for (const Row& row : rows) {
+    const uint64_t time = time_of(row.hour);
+    if (time < block.first_seen || time > block.last_seen() || !has(kSrc, row) || !has(kDst, row) ||
+        !has(kPort, row))
+      continue;
+    cells.emplace(row.labels, time);
+    hours.insert(time);
+    flows += row.flows;
+  }
+  EXPECT_TRUE(std::ranges::equal(hours, std::views::keys(block.periods)));
+  EXPECT_EQ(block.first_seen, block.periods.begin()->first);
+  EXPECT_EQ(block.cells, cells.size());
+  EXPECT_EQ(block.flows, flows);
+}
+
+class AnyFeed : public testing::TestWithParam<uint64_t> {};
+
+// Some rows come late, and some of those add to known cells. Tiles move, and the workers restart.
+TEST_P(AnyFeed, GivesThePatternsOfOneLoadWithTheFiguresOfTheirCells) {
+  std::mt19937_64 random(GetParam());
+  const uint64_t hours = 30 + random() % 90;
+  std::vector<Row> rows = draw_rows(random, hours);
+  const double late_share = GetParam() % 2 == 0 ? 0 : 0.02;
+  std::map<uint64_t, std::vector<Row>> by_arrival;
+  for (size_t i = 0, drawn = rows.size(); i < drawn; ++i) {
+    const bool is_late = std::bernoulli_distribution(late_share)(random);
+    by_arrival[rows[i].hour + (is_late ? random() % 30 : 0)].push_back(rows[i]);
+    if (is_late) by_arrival[rows[i].hour + 40].push_back(rows.emplace_back(rows[i]));
+  }
+  struct Step {
+    Scene scene;
+    uint64_t end = 0;
+    std::set<uint64_t> changed;
+    bool restarts = false;
+  };
+  Scene scene(hours);
+  std::vector<Step> steps;
+  std::set<uint64_t> changed;
+  for (const auto& [arrival, some] : by_arrival) {
+    for (const Row& it : some) {
+      scene.add(it.labels[kSrc], it.labels[kDst], it.labels[kPort].low, it.hour, it.flows);
+      changed.insert(time_of(it.hour));
+    }
+    if (random() % 8 == 0)
+      steps.push_back({scene, arrival + 1, std::exchange(changed, {}), random() % 5 == 0});
+  }
+  steps.push_back({scene, hours, changed});
+
+  const size_t members = 1 + random() % 3;
+  Detector::Result result;
+  study::run_team(members, [&](Team& team) {
+    Detector detector;
+    Detector::Result own;
+    for (const Step& it : steps) {
+      if (it.restarts) detector = {};
+      const auto store = it.scene.store(it.end, (team.seat() + it.end / 20) % members, members);
+      own = detector.search(team, store, own, {.changed = it.changed});
+    }
+    if (team.is_root()) result = own;
+  });
+  EXPECT_EQ(figures_of(result), figures_of(scene.search()));
+  EXPECT_THAT(result.patterns, testing::Not(IsEmpty()));
+  for (const Shared<Pattern>& it : result.patterns) {
+    EXPECT_GE(it->whole().factors[kSrc].span.first, ipv4(0x30000000)) << "old traffic is listed";
+    expect_figures_of_own_cells(it->whole(), rows);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, AnyFeed, testing::Range<uint64_t>(0, 24));
 
 TEST(Detector, ShortBinsAreJudgedByTheHour) {
   Scene scene(8);

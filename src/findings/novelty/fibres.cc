@@ -88,7 +88,8 @@ class Batcher {
 }  // namespace
 
 void read_fibres(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
-                 tensor::Times times, absl::FunctionRef<void(std::span<const Fibre>)> visitor) {
+                 tensor::Times times, absl::FunctionRef<void(std::span<const Fibre>)> visitor,
+                 const tensor::LabelSet* sources) {
   tensor::Tile part = tile;
   part.keep_times(times, labels);
   Batcher batcher(labels, visitor);
@@ -97,13 +98,13 @@ void read_fibres(const tensor::Tile& tile, std::span<const tensor::Labels> label
     const auto add = [&](const tensor::Streak& it) {
       batcher.add(it.source, it.table, it.first, it.end);
     };
-    tensor::walk_unsorted(part, labels[kSrc], {}, add, [] {});
+    tensor::walk_unsorted(part, labels[kSrc], {kSrc, sources}, add, [] {});
   } else {
-    tensor::walk(part, labels[kSrc], {}, [&](const tensor::Table& table) {
-      const auto& sources = table.index[kSrc];
-      for (size_t first = 0, end = 0; first < sources.size(); first = end) {
-        while (end < sources.size() && sources[end] == sources[first]) ++end;
-        batcher.add(sources[first], table, first, end);
+    tensor::walk(part, labels[kSrc], {kSrc, sources}, [&](const tensor::Table& table) {
+      const auto& column = table.index[kSrc];
+      for (size_t first = 0, end = 0; first < column.size(); first = end) {
+        while (end < column.size() && column[end] == column[first]) ++end;
+        batcher.add(column[first], table, first, end);
       }
     });
   }

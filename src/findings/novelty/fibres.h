@@ -31,10 +31,12 @@ inline uint32_t level_of(float flows) {
   return std::min((weight_of(flows) + kStep / 2) / kStep, kMostLevel);
 }
 
-// Gives a tile's fibres of some times, a few hundred at once, but for unsure ones. Those of one
-// source follow each other, and among them those to one host.
+// Gives a tile's fibres of some times and of some sources, or with null of all, a few hundred at
+// once, but for unsure ones. Those of one source follow each other, and among them those to one
+// host.
 void read_fibres(const tensor::Tile& tile, std::span<const tensor::Labels> labels,
-                 tensor::Times times, absl::FunctionRef<void(std::span<const Fibre>)> visitor);
+                 tensor::Times times, absl::FunctionRef<void(std::span<const Fibre>)> visitor,
+                 const tensor::LabelSet* sources = nullptr);
 
 // Calls visit(fibre, past) with what the memory sees of each.
 void see_all(std::span<const Fibre> fibres, FibreMemory& memory, uint32_t tick, bool learns,

@@ -102,13 +102,17 @@ void Memories::assign(const tensor::CellStore& store) {
   held_ = std::move(held);
 }
 
+std::span<Memories::Group> Memories::as_they_are(const tensor::CellStore& store) {
+  assign(store);
+  return {groups_.begin(), std::ranges::find(groups_, nullptr, &Group::memory)};
+}
+
 std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
                                              std::span<const Period> learnt,
                                              std::span<const Period> coming,
                                              uint64_t window_periods, double most_bytes) {
   assign(store);
   const std::vector<tensor::Labels> labels = store.labels();
-  learnt = learnt.last(std::min<size_t>(learnt.size(), FibreMemory::kTicks));
 
   const auto is_stored = [&](const Period& period) {
     return std::ranges::any_of(store.tiles(),
@@ -119,7 +123,8 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
   const double growth =
       std::clamp(full / std::max<size_t>(stored.size() + coming.size(), 1), 1.0, kGrowingRoom);
 
-  std::vector<Period> periods(learnt.begin(), learnt.end());
+  const std::span remembered = learnt.last(std::min<size_t>(learnt.size(), FibreMemory::kTicks));
+  std::vector<Period> periods(remembered.begin(), remembered.end());
   periods.insert(periods.end(), coming.begin(), coming.end());
   std::vector<Need> needs(groups_.size());
   parallel_for(groups_.size(), [&](size_t i, int /*slot*/) {
@@ -153,7 +158,9 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
     }
     group.memory = nullptr;
     const uint32_t first = !stored.empty() ? stored[0].tick : coming.empty() ? 0 : coming[0].tick;
-    group.memory = std::make_shared<FibreMemory>(wanted, first + kSettlingTicks);
+    group.memory = std::make_shared<FibreMemory>(
+        wanted,
+        std::max(settling_ticks_, first == 0 ? 0 : first + settling_ticks_of(stored.size())));
     for (const Period& period : stored) {
       group.memory->advance(period.tick);
       for (const size_t tile : group.tiles)

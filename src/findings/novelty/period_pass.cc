@@ -37,7 +37,9 @@ class PeriodPass::Counter {
                 [&](std::span<const Fibre> some) {
                   fibres += some.size();
                   see_all(some, memory, terms_.period.tick, terms_.learns,
-                          [&](const Fibre& it, FibreMemory::Past past) { add(it, past); });
+                          [&](const Fibre& it, FibreMemory::Past past) {
+                            add(it, terms_.is_late ? late_past(it, past, memory) : past);
+                          });
                 });
     end_source();
     if (terms_.claims) pass_.kept_[tile] = kept_;
@@ -58,6 +60,12 @@ class PeriodPass::Counter {
     bool is_followed = false;
     bool is_new = true;  // It has no settled fibre so far.
   };
+
+  FibreMemory::Past late_past(const Fibre& fibre, FibreMemory::Past past,
+                              FibreMemory& memory) const {
+    if (past.sightings != kBirth) return {kSettled};
+    return memory.see(fibre.hash, level_in(fibre.target), terms_.period.tick, /*learns=*/true);
+  }
 
   void begin_source(tensor::Index index) {
     end_source();

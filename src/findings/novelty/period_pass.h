@@ -29,6 +29,9 @@ class PeriodPass {
 
     // To save memory, only the sources whose hashes are at most this are counted.
     uint64_t last_source = UINT64_MAX;
+
+    // The period has been learnt before. Only fibres that it lacked then count, and are learnt.
+    bool is_late = false;
   };
 
   // What a period's cell takes of memory during a pass, with its counts on their way.

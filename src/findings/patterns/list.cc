@@ -46,6 +46,22 @@ std::vector<Listed> List::in(Version version) const {
   return found;
 }
 
+uint64_t List::newest_in(Version version) const {
+  const auto later = newest.from.upper_bound(version);
+  uint64_t period = later == newest.from.begin() ? 0 : std::prev(later)->second;
+  if (period != 0) return period;
+  for (const Listed& it : in(version)) {
+    if (!it.pattern->closed.empty()) period = std::max(period, it.pattern->closed.last_seen());
+  }
+  return period;
+}
+
+void List::note_newest(Version version) {
+  if (current().empty() || newest_in(version) == progress.newest()) return;
+  newest.from[version] = progress.newest();
+  changed_in = version;
+}
+
 Patterns List::current() const {
   Patterns found;
   for (const Listed& it : in(kCurrent - 1)) found.push_back(it.pattern);
@@ -81,6 +97,9 @@ void List::keep_for(std::span<const Version> versions, size_t most_bytes) {
   for (;; oldest = versions[1]) {
     versions = {std::ranges::lower_bound(versions, oldest), versions.end()};
     std::erase_if(revisions, [&](const Revision& it) { return is_unlisted(it, versions); });
+    while (!versions.empty() && newest.from.size() > 1 &&
+           std::next(newest.from.begin())->first <= versions[0])
+      newest.from.erase(newest.from.begin());
     size_t earlier = 0;
     for (const Revision& it : revisions)
       earlier += it.until != kCurrent ? it.listed.pattern->bytes() : 0;

@@ -38,6 +38,23 @@ struct List {
   Version changed_in = 0;
   Version oldest = 0;  // There was no room to keep the patterns of earlier versions.
 
+  // The newest closed period from each version on, by which a pattern's silence is measured. It
+  // takes no byte below protocol 9, where it is empty.
+  struct Newest {
+    std::map<Version, uint64_t> from;
+
+    void write(wire::Writer& writer) const {
+      if (!from.empty()) writer.put(from);
+    }
+    static Newest read(wire::Reader& reader) {
+      return {reader.get<wire::Added<std::map<Version, uint64_t>>>().value};
+    }
+  };
+  Newest newest;
+
+  uint64_t newest_in(Version version) const;
+  void note_newest(Version version);  // From the progress.
+
   std::vector<Listed> in(Version version) const;
   Patterns current() const;
   size_t bytes() const;

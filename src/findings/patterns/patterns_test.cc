@@ -49,6 +49,25 @@ TEST(Ranking, ShapesTakeTurnsAndTheLastDayComesFirst) {
   EXPECT_THAT(order, ElementsAre(0, 2, 1, 3));
 }
 
+TEST(List, EachVersionMeasuresSilenceFromItsOwnNewestPeriod) {
+  List list;
+  const auto close = [&](uint64_t period, Version version) {
+    list.apply({.progress = Progress{{{period, 1}}}}, version);
+    list.note_newest(version);
+  };
+  list.apply({.put = {pattern_of(1, 10)}}, 3);
+  const Bytes of_level8 = wire::encode(list);
+  close(360'000, 5);
+  close(720'000, 7);
+  list = wire::decode<List>(wire::encode(list));
+  EXPECT_EQ(list.changed_in, 7);
+  EXPECT_EQ(list.newest_in(6), 360'000);
+  EXPECT_EQ(list.newest_in(7), 720'000);
+  EXPECT_EQ(list.newest_in(4), wire::decode<List>(of_level8).newest_in(4));
+  list.keep_for(std::vector<Version>{8}, SIZE_MAX);
+  EXPECT_EQ(list.newest.from.size(), 1);
+}
+
 TEST(List, EachVersionKeepsItsPatternsUntilItExpiresOrHasNoRoom) {
   List list;
   const auto publish = [&](const Patterns& next, Version version) {

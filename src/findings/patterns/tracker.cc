@@ -58,8 +58,7 @@ void Tracker::forget_open() {
 }
 
 void Tracker::forget_from(uint64_t start) {
-  std::erase_if(tracked_,
-                [&](const Tracked& it) { return it.whole.periods.begin()->first >= start; });
+  std::erase_if(tracked_, [&](const Tracked& it) { return it.whole.first_seen >= start; });
 }
 
 std::vector<std::pair<Anchor, Burst>> Tracker::bursts(uint64_t start) const {
@@ -82,7 +81,7 @@ void Tracker::index() {
     matcher_->add(i, tracked_[i].pattern.site, tracked_[i].whole);
 }
 
-void Tracker::add(std::vector<Sighting> sightings, bool is_closed) {
+void Tracker::add(std::vector<Sighting> sightings, Stage stage) {
   if (sightings.empty()) return;
   const uint64_t start = sightings.front().block.last_seen();
   if (!matcher_) index();
@@ -94,10 +93,10 @@ void Tracker::add(std::vector<Sighting> sightings, bool is_closed) {
       block.periods.begin()->second.surprise += earlier_surprise;
     }
     Tracked& it = tracked_[number];
-    if (start <= it.complete_through && it.complete_through != 0) continue;
+    if (stage != Stage::kLate && start <= it.complete_through && it.complete_through != 0) continue;
     const bool is_echo = block.fibres == 0 && block.has_burst();
     if (is_echo && block.cells < kLeastEcho * it.whole.fibres) continue;
-    (is_closed ? it.pattern.closed : it.pattern.open).add(block);
+    (stage == Stage::kOpen ? it.pattern.open : it.pattern.closed).add(block);
     it.whole.add(block);
     matcher_->add(number, site, std::exchange(block, {}));
   }
@@ -159,21 +158,14 @@ void Tracker::give_ids() {
 
 Patterns Tracker::finish(uint64_t newest_closed, const findings::KnownGood& known_good) && {
   std::erase_if(tracked_, [&](const Tracked& it) {
-    const uint64_t end = it.whole.last_seen() + period_seconds_;
-    return end <= limits_.window_start ||
-           end + (kKeptPeriods - 1) * period_seconds_ <= newest_closed ||
+    return it.whole.last_seen() + period_seconds_ <= limits_.window_start ||
            is_excused(it.whole, known_good);
   });
   keep_best(newest_closed, 1);
   give_ids();
   std::ranges::sort(tracked_, {}, [](const Tracked& it) { return it.pattern.id; });
   Patterns next;
-  for (Tracked& it : tracked_) {
-    const auto old =
-        std::ranges::lower_bound(listed_, it.pattern.id, {}, [](auto& one) { return one->id; });
-    const bool is_same = old != listed_.end() && **old == it.pattern;
-    next.push_back(is_same ? *old : Shared(std::move(it.pattern)));
-  }
+  for (Tracked& it : tracked_) next.emplace_back(std::move(it.pattern));
   return next;
 }
 

@@ -18,7 +18,7 @@ struct Sighting {
 class Tracker {
  public:
   struct Limits {
-    uint64_t window_start = 0;
+    uint64_t window_start = 0;                // A pattern goes if it has ended by then.
     double bytes = MemoryBudget::kUnlimited;  // Of the list. Between periods it holds twice that.
   };
 
@@ -32,15 +32,16 @@ class Tracker {
   // The anchors whose bursts' fibres may still be young in the period at `start`, newest first.
   std::vector<std::pair<Anchor, Burst>> bursts(uint64_t start) const;
 
-  // They are of one period. Closed periods come in their order, and before the open ones.
-  void add(std::vector<Sighting> sightings, bool is_closed);
+  // A late period has been closed before, and its sightings have only the rows that came since.
+  enum class Stage : uint8_t { kLate, kClosing, kOpen };
 
-  // The best patterns that are neither too old nor excused, ascending by id. One that has not
-  // changed is the same object as before.
+  // They are of one period. Periods come by their stages, and then in their order.
+  void add(std::vector<Sighting> sightings, Stage stage);
+
+  // The best patterns that are neither too old nor excused, ascending by id.
   Patterns finish(uint64_t newest_closed, const findings::KnownGood& known_good) &&;
 
   static constexpr size_t kMostPatterns = 2000;
-  static constexpr uint64_t kKeptPeriods = 48;
 
  private:
   struct Tracked {
