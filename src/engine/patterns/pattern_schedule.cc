@@ -62,7 +62,8 @@ bool PatternSchedule::take_start(const Situation& now) {
   spent_in_pauses_ = spent;
   started_at_ = now.now;
   entries_ = 0;
-  is_outdated_ = false;
+  is_hurried_ = has_grown && now.quiet < kShortPause;
+  is_outdated_ = is_hurried_;
   return true;
 }
 

@@ -29,6 +29,9 @@ class PatternSchedule {
   // Whether a search that starts now has time to read a large tensor again.
   bool may_read_again(Time now) const { return now >= next_long_search_; }
 
+  // Whether the last search was started by a feed that is too fast to recount its patterns.
+  bool is_hurried() const { return is_hurried_; }
+
   // Call it only while no search runs.
   bool take_start(const Situation& now);
 
@@ -40,6 +43,7 @@ class PatternSchedule {
   bool is_outdated_ = true;
   bool lacks_late_rows_ = false;
   Time next_long_search_;
+  bool is_hurried_ = false;
   bool is_for_pause_ = false;
   Duration spent_in_pauses_{};  // Less what has been forgiven.
 };

@@ -56,6 +56,7 @@ void PatternSearches::plan(Plan& plan) {
        .stamp = hash(plan.share.window().first,
                      state.findings.known_good_stamp(worker_.env().wall_seconds()))});
   command_.may_read_again = command_.start && schedule_.may_read_again(plan.now());
+  command_.is_hurried = command_.start && schedule_.is_hurried();
 }
 
 void PatternSearches::note_tallies(std::span<const Tally> /*before*/, std::span<const Tally> now) {
@@ -74,12 +75,13 @@ bool PatternSearches::before_round(const Step& /*step*/) {
   if (!command_.start) return command_.republish;
   auto search = [store = worker_.share.store, window_start = worker_.share.window().first.low,
                  detector = detector_, changed = std::exchange(changed_, {}),
-                 may_read_again = command_.may_read_again](const Attempt& attempt, Team& team) {
+                 command = command_](const Attempt& attempt, Team& team) {
     Detector::Terms terms{
         .bin_seconds = attempt.settings.schema.bin_seconds(),
         .memory_bytes = std::max(kLeastBytes, kMemoryShare * attempt.budget().survey),
         .changed = changed,
-        .may_read_again = may_read_again};
+        .may_read_again = command.may_read_again,
+        .is_hurried = command.is_hurried};
     const Shared<patterns::List> list = locked(attempt.env(), [&]() LOCKED {
       const ledger::State& state = attempt.state();
       terms.known_good_digest = state.findings.known_good_stamp(attempt.env().wall_seconds());

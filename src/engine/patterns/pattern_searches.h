@@ -13,6 +13,7 @@ namespace tidecp::engine {
 struct PatternCommand {
   bool start = false;
   bool may_read_again = false;
+  bool is_hurried = false;
   bool republish = false;  // Publish a version, though only the patterns have changed.
 };
 

@@ -243,7 +243,8 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   const uint64_t window =
       terms.window_bins > 0 ? terms.window_bins * terms.bin_seconds / seconds : UINT64_MAX;
   Search search(*this, team, store, terms, tracker);
-  const auto read = [&](const Period& period, Search::Purpose purpose, std::span<Memories::Group> groups) {
+  const auto read = [&](const Period& period, Search::Purpose purpose,
+                        std::span<Memories::Group> groups) {
     const auto last = last_sources.find(period.start);
     search.read(period, purpose, groups, last != last_sources.end() ? last->second : UINT64_MAX);
   };
@@ -263,8 +264,9 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   const Patterns found = std::move(tracker).finish(agenda.progress.newest(), terms.known_good);
   const auto starts = std::views::keys(now.cells);
   Stored stored{{starts.begin(), starts.end()}, {agenda.late.begin(), agenda.late.end()}, seconds};
-  if (agenda.starts_anew) stored.changed = {starts.begin(), starts.end()};
-  Patterns counted = recount(team, store, found, listed.patterns, stored);
+  if (!has_counted_) stored.changed = {starts.begin(), starts.end()};
+  has_counted_ = !terms.is_hurried;
+  Patterns counted = has_counted_ ? recount(team, store, found, listed.patterns, stored) : found;
   if (!team.is_root()) return {};
   return {std::move(counted), agenda.progress, agenda.reads_again(), agenda.puts_off};
 }

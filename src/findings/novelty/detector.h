@@ -27,6 +27,7 @@ class Detector {
     std::set<uint64_t>
         changed;  // The bins in which this worker has had rows since its last search.
     bool may_read_again = true;  // There is time to read a large tensor again, for late rows.
+    bool is_hurried = false;     // The figures are left to a later search. All workers must agree.
   };
 
   struct Result {
@@ -48,7 +49,8 @@ class Detector {
 
   std::vector<Period> learnt_;  // The last two days'.
   std::set<uint64_t>
-      changed_;  // On the root: the closed periods whose late rows have been put off.
+      changed_;               // On the root: the closed periods whose late rows have been put off.
+  bool has_counted_ = false;  // The last search has given the patterns their figures.
   Memories memories_;
   std::vector<Rates> rates_;  // Of each of this worker's parts.
   PortShares ports_;

@@ -389,7 +389,9 @@ TEST_P(AnyFeed, GivesThePatternsOfOneLoadWithTheFiguresOfTheirCells) {
     for (const Step& it : steps) {
       if (it.restarts) detector = {};
       const auto store = it.scene.store(it.end, (team.seat() + it.end / 20) % members, members);
-      own = detector.search(team, store, own, {.changed = it.changed});
+      own = detector.search(
+          team, store, own,
+          {.changed = it.changed, .is_hurried = &it != &steps.back() && it.end % 3 == 0});
     }
     if (team.is_root()) result = own;
   });

@@ -26,6 +26,8 @@ struct Box {
     return box;
   }
 
+  bool operator==(const Box&) const = default;
+
   bool has(uint64_t period) const { return first <= period && period <= last; }
   bool has(uint64_t period, const Claimant::Fibre& fibre) const {
     return has(period) && std::ranges::binary_search(labels[kDst], fibre.host) &&
@@ -38,14 +40,25 @@ struct Box {
 struct Order {
   Box box;
   Box but;
+
+  // Those that may have such cells in a period.
+  std::vector<Key> sources_in(uint64_t period) const {
+    if (!box.has(period)) return {};
+    const bool has_other_targets =
+        box.labels[kDst] != but.labels[kDst] || box.labels[kPort] != but.labels[kPort];
+    if (has_other_targets || !but.has(period)) return box.labels[kSrc];
+    std::vector<Key> sources;
+    std::ranges::set_difference(box.labels[kSrc], but.labels[kSrc], std::back_inserter(sources));
+    return sources;
+  }
 };
 
 bool knows_all_labels(const Block& block) {
   return !block.empty() && std::ranges::none_of(block.factors, &Factor::is_sample);
 }
 
-// The listed block, if it has been counted and only later periods need be added to it. That is
-// also all that can be done once its first period has expired.
+// The listed block, if its cells are still as they were counted. It also has to do once its first
+// period has expired.
 const Block* counted_part(const Pattern& pattern, const Patterns& listed, const Stored& stored) {
   const auto old =
       std::ranges::lower_bound(listed, pattern.id, {}, [](auto& it) { return it->id; });
@@ -54,9 +67,7 @@ const Block* counted_part(const Pattern& pattern, const Patterns& listed, const 
   if (before.empty() || before.first_seen != pattern.closed.first_seen) return nullptr;
   if (before.first_seen < stored.periods.front()) return &before;
   const auto late = stored.changed.lower_bound(before.first_seen);
-  const bool has_changed = late != stored.changed.end() && *late <= before.last_seen();
-  return !has_changed && Box::of(before).labels == Box::of(pattern.closed).labels ? &before
-                                                                                  : nullptr;
+  return late != stored.changed.end() && *late <= before.last_seen() ? nullptr : &before;
 }
 
 // The blocks are by the orders' places.
@@ -64,18 +75,25 @@ Claims count_period(const tensor::CellStore& store, std::span<const tensor::Labe
                     const std::vector<Order>& orders, uint64_t start, uint64_t seconds) {
   absl::flat_hash_map<tensor::Index, std::vector<uint32_t>> by_source;
   for (uint32_t place = 0; place < orders.size(); ++place) {
-    if (!orders[place].box.has(start)) continue;
-    for (const tensor::Index source : store.indexes_of(kSrc, orders[place].box.labels[kSrc])) {
+    for (const tensor::Index source : store.indexes_of(kSrc, orders[place].sources_in(start))) {
       if (source < labels[kSrc].size()) by_source[source].push_back(place);
     }
   }
   if (by_source.empty()) return {};
   tensor::LabelSet sources(labels[kSrc].size());
   for (const auto& [source, places] : by_source) sources.insert(source);
+  tensor::LabelSet hosts(labels[kDst].size());
+  for (const Order& it : orders) {
+    if (!it.box.has(start)) continue;
+    for (const tensor::Index host : store.indexes_of(kDst, it.box.labels[kDst])) {
+      if (host < labels[kDst].size()) hosts.insert(host);
+    }
+  }
   Claimant claimant;
   parallel_for(store.tiles().size(), [&](size_t tile, int slot) {
     const auto count = [&](std::span<const Fibre> fibres) {
       for (const Fibre& it : fibres) {
+        if (!hosts.contains(it.host)) continue;
         const Claimant::Fibre fibre{labels[kSrc][it.source], labels[kDst][it.host],
                                     port_in(it.target), it.flows, start};
         for (const uint32_t place : by_source.at(it.source)) {
@@ -116,15 +134,15 @@ Patterns recount(Team& team, const tensor::CellStore& store, const Patterns& fou
     if (part != nullptr ||
         (knows_all_labels(it.closed) && closed.first >= stored.periods.front())) {
       counted[2 * i] = part != nullptr ? *part : Block();
-      const uint64_t first = part != nullptr ? part->last_seen() + 1 : closed.first;
-      if (first <= closed.last) orders[2 * i].box = {closed.labels, first, closed.last};
+      orders[2 * i] = {closed, Box::of(*counted[2 * i])};
     }
     if (const Block whole = it.whole(); !it.open.empty() && knows_all_labels(whole)) {
       counted[2 * i + 1].emplace();
-      Order& order = orders[2 * i + 1] = {Box::of(whole), closed};
-      if (order.box.labels == closed.labels && order.box.first == closed.first)
-        order = {{closed.labels, closed.last + 1, order.box.last}};
+      orders[2 * i + 1] = {Box::of(whole), closed};
     }
+  }
+  for (Order& it : orders) {
+    if (it.box == it.but) it = {};
   }
   const auto [agreed, times] = team.agree(std::pair(std::move(orders), stored));
 
