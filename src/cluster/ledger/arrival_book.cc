@@ -3,12 +3,17 @@
 #include "cluster/ledger/state.h"
 
 namespace tidecp::ledger {
+namespace {
+
+constexpr int64_t kUndated = INT64_MAX / 2;
+
+}  // namespace
 
 void ArrivalBook::apply(const Entry& entry, const NoteBins& note) {
   const State& state = entry.state;
   NoteBins kept = note;
   if (state.roster.protocol() >= kLevel9) {
-    redate(note.clock);
+    date_restored(note.clock);
     // A bin that came after the decision stays new, by which its batch is told that it is too late.
     const uint64_t decided = state.expiry.decided_start(state);
     std::erase_if(kept.has_traffic, [&](const auto& bin) { return bin.first < decided; });
@@ -37,17 +42,17 @@ void ArrivalBook::forget_traffic() {
   for (Bin& bin : std::views::values(bins)) bin.has_traffic = false;
 }
 
-bool ArrivalBook::redate(int64_t clock) {
+bool ArrivalBook::date_restored(int64_t clock) {
   bool any = false;
   for (Bin& bin : std::views::values(bins)) {
-    any |= bin.arrived_at > clock;
-    bin.arrived_at = std::min(bin.arrived_at, clock);
+    if (bin.arrived_at != kUndated) continue;
+    bin.arrived_at = clock;
+    any = true;
   }
   return any;
 }
 
 void ArrivalBook::note_restore(uint64_t stored_seconds) {
-  constexpr int64_t kUndated = INT64_MAX / 2;
   for (auto& [time, bin] : bins) {
     if (!bin.came_within(time, stored_seconds)) bin.arrived_at = kUndated;
   }

@@ -53,8 +53,8 @@ struct ArrivalBook {
   // Release 0.8.0 took some bins of a few cells for traffic, so the root counts them all again.
   void forget_traffic();
 
-  // No bin has arrived after this time, whatever a fast clock said. Returns whether one seemed to.
-  bool redate(int64_t clock);
+  // Gives a restore's bins this time. Returns whether any lacked one.
+  bool date_restored(int64_t clock);
 
   // A backup's bins are dated anew by the next note, unless they were of a feed that is dated now.
   void note_restore(uint64_t stored_seconds);

@@ -29,6 +29,7 @@ struct Agenda {
     uint64_t period_seconds = 0;
     int64_t clock = INT32_MAX;
     bool may_read_again = true;  // There is time to read a large tensor again, for late rows.
+    bool is_hurried = false;     // There is none even for a small one.
   };
 
   static Agenda of(const Situation& now);

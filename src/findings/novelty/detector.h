@@ -27,7 +27,7 @@ class Detector {
     std::set<uint64_t>
         changed;  // The bins in which this worker has had rows since its last search.
     bool may_read_again = true;  // There is time to read a large tensor again, for late rows.
-    bool is_hurried = false;     // The figures are left to a later search. All workers must agree.
+    bool is_hurried = false;     // Late rows and the figures are left to a later search.
   };
 
   struct Result {

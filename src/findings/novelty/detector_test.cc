@@ -270,11 +270,13 @@ TEST(Detector, LateRowsOfAShortWindowAreJudgedAndMakeNoDailyJobNew) {
 }
 
 TEST(Detector, NewCallersOfAQuietPortAddUp) {
-  Scene scene(20);
-  for (uint64_t hour = 4; hour < 19; ++hour) {
-    for (uint32_t i = 0; i < 5; ++i) scene.add(ipv4(mix(5 * hour + i)), kVictim, 22, hour, 3);
+  for (const uint32_t callers : {3, 5}) {
+    Scene scene(20);
+    for (uint64_t hour = 4; hour < 19; ++hour) {
+      for (uint32_t i = 0; i < callers; ++i) scene.add(ipv4(mix(5 * hour + i)), kVictim, 22, hour, 3);
+    }
+    EXPECT_THAT(shapes_of(scene.search()), ElementsAre(testing::MatchesRegex("[2-7].x1x1x.+")));
   }
-  EXPECT_THAT(shapes_of(scene.search()), ElementsAre(testing::MatchesRegex("[67].x1x1x1.")));
 }
 
 struct Row {

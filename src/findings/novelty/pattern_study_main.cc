@@ -131,12 +131,12 @@ class Study {
       const Key last{0, generator::kStartSeconds + kHour * (hour - 1)};
       if (hour > 0) store.seal(sealed::written(store, {last, last}), hour + 1);
       if (hour >= kDay) store.drop_before({0, last.low - kHour * (kDay - 2)});
-      search(team, store, detector, hour < kDay ? first_day : later);
+      search(team, store, detector, hour < kDay ? first_day : later, /*is_hurried=*/true);
     }
     store.apply(own_entries(team, stream.batches() * (3 * hours - 2) / (3 * hours),
                             stream.batches(), width),
                 hours + 1);
-    search(team, store, detector, hours <= kDay ? first_day : later);
+    search(team, store, detector, hours <= kDay ? first_day : later, /*is_hurried=*/false);
     bytes += detector.bytes();
     cells += store.nonzeros();
   }
@@ -162,12 +162,12 @@ class Study {
     return own;
   }
 
-  void search(Team& team, const tensor::CellStore& store, Detector& detector, double& seconds) {
+  void search(Team& team, const tensor::CellStore& store, Detector& detector, double& seconds, bool is_hurried) {
     meeting_.arrive_and_wait();
     const std::clock_t start = std::clock();
     mallctl("thread.peak.reset", nullptr, nullptr, nullptr, 0);
     const size_t kept = detector.bytes();
-    Detector::Result next = detector.search(team, store, listed, {.window_bins = kDay});
+    Detector::Result next = detector.search(team, store, listed, {.window_bins = kDay, .is_hurried = is_hurried});
     uint64_t peak = 0;
     size_t size = sizeof peak;
     mallctl("thread.peak.read", &peak, &size, nullptr, 0);

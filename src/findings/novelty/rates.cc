@@ -11,7 +11,7 @@ namespace {
 constexpr double kDispersion = 16;  // A rate varies by the inverse root of this.
 constexpr float kLeastExpected = 0.01F;
 constexpr float kBurstSurprise = 12;
-constexpr float kCarriedSurprise = 5;  // Smaller bursts add up over the periods, from this on.
+constexpr float kCarriedSurprise = 4;  // Smaller bursts add up over the periods, from this on.
 constexpr float kCarriedShare = 0.9F;  // What is left of them after a period.
 constexpr uint32_t kDayAges = (2U << FibreMemory::kTicks) - 1;
 constexpr uint32_t kYesterdayAges = 7U << FibreMemory::kYoungTicks;
@@ -48,7 +48,7 @@ void PortShares::learn(std::span<const double> births_by_bucket) {
     shares_[i] += static_cast<float>(step * (births_by_bucket[i] / all - shares_[i]));
 }
 
-float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn turn,
+float Rates::observe(const Anchor& anchor, uint32_t births, float prior, bool adds_up, Turn turn,
                      std::vector<Candidate>& candidates) {
   const auto key = static_cast<uint32_t>(anchor.digest());
   const auto found = usual_.find(key);
@@ -65,8 +65,7 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, Turn tu
   const float usual = std::max({mean, prior, kLeastExpected});
   const float expected = std::max(usual, (bursts.ages & kYesterdayAges) != 0 ? bursts.most : 0);
   const float surprise = turn.judges ? burst_surprise(births, expected) : 0;
-  // Chance gives many hosts a few new callers, so only a source's small bursts add up.
-  const float least = anchor.source != 0 ? kCarriedSurprise : kBurstSurprise;
+  const float least = adds_up ? kCarriedSurprise : kBurstSurprise;
   if (surprise >= least) {
     if (carried + surprise >= kBurstSurprise) {
       candidates.push_back({anchor, (count - expected) * narrowness(anchor.kind), expected,

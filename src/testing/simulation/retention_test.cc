@@ -89,19 +89,18 @@ TEST_F(WrongClocks, OneOfTwoWorkersDoesNotEndTheWaitAtAGap) {
   EXPECT_EQ(state().latest()->figures.nonzeros, 40);
 }
 
-TEST_F(WrongClocks, AFastOneDatesNoArrivalForGood) {
-  found_with(3, {{0, 9000 * kHour}});
-  cluster().stop(2);
-  await_workers(2);
+TEST_F(WrongClocks, ThatAreAllBehindForAWhileDoNotEndTheWaitAtAGap) {
+  found_with(3, {});
+  const auto set_skews = [&](int64_t seconds) {
+    for (const NodeId node : {0, 1, 2}) cluster().machine(node).conditions().wall_skew_seconds = seconds;
+    world().run_for(20s);
+  };
   send(1, 700);
   world().run_for(10s);
-  cluster().start(2);
-  await_workers(3);
   send(1, 500);
-  world().run_for(10s);
-  for (const NodeId node : {1, 2})
-    cluster().machine(node).conditions().wall_skew_seconds = 25 * kHour;
-  EXPECT_TRUE(world().run_until([&] { return state().latest()->figures.nonzeros == 20; }, 30s, 1s));
+  set_skews(-48 * kHour);
+  set_skews(0);
+  EXPECT_EQ(state().latest()->figures.nonzeros, 40);
 }
 
 TEST_F(WrongClocks, TheLeaderAndTheRootGoByTheMiddleOne) {
