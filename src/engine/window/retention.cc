@@ -115,7 +115,8 @@ ledger::ArrivalBook note_arrivals(const Attempt& attempt, const Traffic& traffic
   ledger::ArrivalBook arrivals = attempt.state().arrivals;
   ledger::NoteBins note = find_new_bins(traffic, arrivals, clocks.early);
   note.clock = clocks.late;
-  const bool has_dated = attempt.state().roster.protocol() >= kLevel9 && arrivals.date_restored(clocks.late);
+  const bool has_dated =
+      attempt.state().roster.protocol() >= kLevel9 && arrivals.date_restored(clocks.late);
   arrivals.add(note);
   if (note.has_traffic.empty() && !has_dated) return arrivals;
   try {

@@ -154,7 +154,8 @@ Agenda Agenda::of(const Situation& now) {
   const bool has_all = !has_expired || judged.size() >= kListedPeriods + FibreMemory::kTicks;
   const bool is_outdated =
       !late.periods.empty() || (has_all && now.known_good != listed.known_good);
-  const bool has_time = !now.is_hurried && (now.may_read_again || sum_of(has_all ? judged : late.periods) <= kFewCells);
+  const bool has_time = !now.is_hurried && (now.may_read_again ||
+                                            sum_of(has_all ? judged : late.periods) <= kFewCells);
 
   Agenda agenda{.progress = listed};
   const bool is_far_behind = front.closed > judged_so_far.size() + kMostRead;

@@ -201,7 +201,8 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
                         .known_good = terms.known_good_digest,
                         .period_seconds = seconds,
                         .clock = census.latest_clock,
-                        .may_read_again = terms.may_read_again, .is_hurried = terms.is_hurried};
+                        .may_read_again = terms.may_read_again,
+                        .is_hurried = terms.is_hurried};
   if (!learnt_.empty()) now.learnt = learnt_.back().start;
   std::map<uint64_t, uint64_t> last_sources;
   for (const auto& [start, it] : census.periods) {

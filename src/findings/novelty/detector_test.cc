@@ -273,7 +273,8 @@ TEST(Detector, NewCallersOfAQuietPortAddUp) {
   for (const uint32_t callers : {3, 5}) {
     Scene scene(20);
     for (uint64_t hour = 4; hour < 19; ++hour) {
-      for (uint32_t i = 0; i < callers; ++i) scene.add(ipv4(mix(5 * hour + i)), kVictim, 22, hour, 3);
+      for (uint32_t i = 0; i < callers; ++i)
+        scene.add(ipv4(mix(5 * hour + i)), kVictim, 22, hour, 3);
     }
     EXPECT_THAT(shapes_of(scene.search()), ElementsAre(testing::MatchesRegex("[2-7].x1x1x.+")));
   }

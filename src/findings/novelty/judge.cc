@@ -102,8 +102,9 @@ class Judge {
     // A network's births make no pattern, but say what to expect of each port.
     std::vector<Candidate> unwanted;
     const Anchor network{kFibre, 0, words[0] & kNetworkBits};
-    const float expected =
-        births < kLeastBirths ? 0 : rates_.observe(network, births, kNetworkPrior, false, turn_, unwanted);
+    const float expected = births < kLeastBirths ? 0
+                                                 : rates_.observe(network, births, kNetworkPrior,
+                                                                  false, turn_, unwanted);
     by_port_.drain([&](uint32_t port, uint32_t count) {
       const Target target = target_of(words[0] & kNetworkBits, port, 0, 0);
       observe(anchor_of(kNetworkPort, 0, target), count, expected * ports_.of(port));
@@ -121,7 +122,8 @@ class Judge {
   float observe(const Anchor& anchor, uint64_t births, float prior, bool is_quiet = false) {
     if (births < kLeastBirths) return prior;
     if (found_.bursts.size() > 4 * Candidates::kMostOfKind) found_.keep_best();
-    return rates_.observe(anchor, std::min<uint64_t>(births, UINT32_MAX), prior, is_quiet || anchor.source != 0, turn_, found_.bursts);
+    return rates_.observe(anchor, std::min<uint64_t>(births, UINT32_MAX), prior,
+                          is_quiet || anchor.source != 0, turn_, found_.bursts);
   }
 
   void judge_host(std::span<const Target> words) {

@@ -162,12 +162,14 @@ class Study {
     return own;
   }
 
-  void search(Team& team, const tensor::CellStore& store, Detector& detector, double& seconds, bool is_hurried) {
+  void search(Team& team, const tensor::CellStore& store, Detector& detector, double& seconds,
+              bool is_hurried) {
     meeting_.arrive_and_wait();
     const std::clock_t start = std::clock();
     mallctl("thread.peak.reset", nullptr, nullptr, nullptr, 0);
     const size_t kept = detector.bytes();
-    Detector::Result next = detector.search(team, store, listed, {.window_bins = kDay, .is_hurried = is_hurried});
+    Detector::Result next =
+        detector.search(team, store, listed, {.window_bins = kDay, .is_hurried = is_hurried});
     uint64_t peak = 0;
     size_t size = sizeof peak;
     mallctl("thread.peak.read", &peak, &size, nullptr, 0);

@@ -59,8 +59,8 @@ class Rates {
   };
 
   // Returns what was expected: the anchor's own rate, or `prior` if that is more. Adds a candidate
-  // if the births surprise. Such a burst is usual only at the same time of the next day. Smaller ones
-  // count towards one if the anchor `adds_up`, and are otherwise learnt as usual.
+  // if the births surprise. Such a burst is usual only at the same time of the next day. Smaller
+  // ones count towards one if the anchor `adds_up`, and are otherwise learnt as usual.
   float observe(const Anchor& anchor, uint32_t births, float prior, bool adds_up, Turn turn,
                 std::vector<Candidate>& candidates);
 

@@ -92,7 +92,8 @@ TEST_F(WrongClocks, OneOfTwoWorkersDoesNotEndTheWaitAtAGap) {
 TEST_F(WrongClocks, ThatAreAllBehindForAWhileDoNotEndTheWaitAtAGap) {
   found_with(3, {});
   const auto set_skews = [&](int64_t seconds) {
-    for (const NodeId node : {0, 1, 2}) cluster().machine(node).conditions().wall_skew_seconds = seconds;
+    for (const NodeId node : {0, 1, 2})
+      cluster().machine(node).conditions().wall_skew_seconds = seconds;
     world().run_for(20s);
   };
   send(1, 700);
