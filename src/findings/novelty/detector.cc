@@ -66,6 +66,17 @@ struct Census {
   }
 };
 
+// Collective. Only the root's result means anything.
+Census take_census(Team& team, const tensor::CellStore& store, const Detector::Terms& terms) {
+  const uint64_t seconds = period_seconds(terms.bin_seconds);
+  Census census{.latest_clock = terms.clock};
+  for (const auto [start, cells] : cells_by_period(store, seconds))
+    census.periods[start] = {cells, static_cast<double>(cells) / terms.memory_bytes};
+  for (const uint64_t time : terms.changed) census.changed.insert(time / seconds * seconds);
+  return reduce(team, std::move(census),
+                [](Census& sum, Census more) { sum.add(std::move(more)); });
+}
+
 // Each is scored again by what the candidates before it have left it.
 std::vector<Sighting> sightings_of(Claims claims, const Followed& followed,
                                    std::span<const Candidate> candidates) {
@@ -107,6 +118,48 @@ class Detector::Search {
          Tracker& tracker)
       : own_(own), team_(team), store_(store), terms_(terms), tracker_(tracker) {}
 
+  // A period that is too large has the last of the sources that are counted.
+  void carry_out(const Agenda& agenda, const std::map<uint64_t, uint64_t>& last_sources) {
+    using enum Purpose;
+    const uint64_t seconds = period_seconds(terms_.bin_seconds);
+    std::vector<Period> coming;
+    std::vector<Purpose> purposes;
+    for (const auto& [starts, purpose] : {std::pair(&agenda.relearnt, kRelearn),
+                                          {&agenda.closing, kClose},
+                                          {&agenda.open, kLook}}) {
+      for (const uint64_t start : *starts) {
+        const uint32_t first = own_.learnt_.empty() ? 0 : own_.learnt_.back().tick + 1;
+        coming.push_back({start, seconds, static_cast<uint32_t>(first + coming.size())});
+        purposes.push_back(purpose);
+      }
+    }
+    // An open period is judged against those that have been learnt.
+    const size_t to_learn = coming.size() - agenda.open.size();
+    if (to_learn == 0 && own_.learnt_.empty()) coming.clear();
+    const uint64_t window =
+        terms_.window_bins > 0 ? terms_.window_bins * terms_.bin_seconds / seconds : UINT64_MAX;
+    const auto take = [&](const Period& period, Purpose purpose,
+                          std::span<Memories::Group> groups) {
+      const auto last = last_sources.find(period.start);
+      read(period, purpose, groups, last != last_sources.end() ? last->second : UINT64_MAX);
+    };
+    // The fibres of an older period may have been forgotten, and would seem new.
+    for (const Period& it :
+         std::span(own_.learnt_).last(std::min<size_t>(own_.learnt_.size(), FibreMemory::kTicks))) {
+      if (it.tick >= kSettlingTicks && std::ranges::binary_search(agenda.late, it.start))
+        take({it.start, seconds, own_.learnt_.back().tick}, kLate,
+             own_.memories_.as_they_are(store_));
+    }
+    const auto groups =
+        own_.memories_.prepare(store_, own_.learnt_, std::span(coming).first(to_learn), window,
+                               kFibresShare * terms_.memory_bytes);
+    for (size_t i = 0; i < coming.size(); ++i) {
+      if (purposes[i] == kLook && own_.learnt_.back().tick + 1 < kSettlingTicks) break;
+      take(coming[i], purposes[i], groups);
+    }
+  }
+
+ private:
   void read(const Period& period, Purpose purpose, std::span<Memories::Group> groups,
             uint64_t last_source) {
     const Rates::Turn turn{
@@ -140,7 +193,6 @@ class Detector::Search {
     if (own_.learnt_.size() > kRelearntTicks) own_.learnt_.erase(own_.learnt_.begin());
   }
 
- private:
   Followed agree_on_followed(const Period& period) {
     Followed followed = tracker_.bursts(period.start);
     if (followed.size() > kMostFollowed) followed.resize(kMostFollowed);
@@ -189,12 +241,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
                                   const Terms& terms) {
   const uint64_t seconds = period_seconds(terms.bin_seconds);
 
-  Census census{.latest_clock = terms.clock};
-  for (const auto [start, cells] : cells_by_period(store, seconds))
-    census.periods[start] = {cells, static_cast<double>(cells) / terms.memory_bytes};
-  for (const uint64_t time : terms.changed) census.changed.insert(time / seconds * seconds);
-  census =
-      reduce(team, std::move(census), [](Census& sum, Census more) { sum.add(std::move(more)); });
+  Census census = take_census(team, store, terms);
   changed_.merge(census.changed);
   Agenda::Situation now{.changed = changed_,
                         .listed = listed.progress,
@@ -227,41 +274,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   tracker.forget_open();
   if (agenda.judges_again_from) tracker.forget_from(*agenda.judges_again_from);
 
-  using enum Search::Purpose;
-  std::vector<Period> coming;
-  std::vector<Search::Purpose> purposes;
-  for (const auto& [starts, purpose] :
-       {std::pair(&agenda.relearnt, kRelearn), {&agenda.closing, kClose}, {&agenda.open, kLook}}) {
-    for (const uint64_t start : *starts) {
-      const uint32_t first = learnt_.empty() ? 0 : learnt_.back().tick + 1;
-      coming.push_back({start, seconds, static_cast<uint32_t>(first + coming.size())});
-      purposes.push_back(purpose);
-    }
-  }
-  // An open period is judged against those that have been learnt.
-  const size_t to_learn = coming.size() - agenda.open.size();
-  if (to_learn == 0 && learnt_.empty()) coming.clear();
-  const uint64_t window =
-      terms.window_bins > 0 ? terms.window_bins * terms.bin_seconds / seconds : UINT64_MAX;
-  Search search(*this, team, store, terms, tracker);
-  const auto read = [&](const Period& period, Search::Purpose purpose,
-                        std::span<Memories::Group> groups) {
-    const auto last = last_sources.find(period.start);
-    search.read(period, purpose, groups, last != last_sources.end() ? last->second : UINT64_MAX);
-  };
-  // The fibres of an older period may have been forgotten, and would seem new.
-  for (const Period& it :
-       std::span(learnt_).last(std::min<size_t>(learnt_.size(), FibreMemory::kTicks))) {
-    if (it.tick >= kSettlingTicks && std::ranges::binary_search(agenda.late, it.start))
-      read({it.start, seconds, learnt_.back().tick}, kLate, memories_.as_they_are(store));
-  }
-  const auto groups = memories_.prepare(store, learnt_, std::span(coming).first(to_learn), window,
-                                        kFibresShare * terms.memory_bytes);
-  for (size_t i = 0; i < coming.size(); ++i) {
-    if (purposes[i] == kLook && learnt_.back().tick + 1 < kSettlingTicks) break;
-    read(coming[i], purposes[i], groups);
-  }
-
+  Search(*this, team, store, terms, tracker).carry_out(agenda, last_sources);
   const Patterns found = std::move(tracker).finish(agenda.progress.newest(), terms.known_good);
   const auto starts = std::views::keys(now.cells);
   Stored stored{{starts.begin(), starts.end()}, {agenda.late.begin(), agenda.late.end()}, seconds};

@@ -270,13 +270,14 @@ TEST(Detector, LateRowsOfAShortWindowAreJudgedAndMakeNoDailyJobNew) {
 }
 
 TEST(Detector, NewCallersOfAQuietPortAddUp) {
-  for (const uint32_t callers : {3, 5}) {
-    Scene scene(20);
-    for (uint64_t hour = 4; hour < 19; ++hour) {
-      for (uint32_t i = 0; i < callers; ++i)
+  for (const auto [callers, busy_hours] : {std::pair(3, 20), {5, 20}, {3, 0}, {5, 0}}) {
+    Scene scene(busy_hours);
+    for (uint64_t hour = 0; hour < 20; ++hour) {
+      for (uint32_t i = 0; i < 40; ++i) scene.add(client(i), kServer, 22, hour);
+      for (int i = 0; i < callers && hour >= 4; ++i)
         scene.add(ipv4(mix(5 * hour + i)), kVictim, 22, hour, 3);
     }
-    EXPECT_THAT(shapes_of(scene.search()), ElementsAre(testing::MatchesRegex("[2-7].x1x1x.+")));
+    EXPECT_THAT(shapes_of(scene.search()), ElementsAre(testing::MatchesRegex("[1-8].x1x1x.+")));
   }
 }
 

@@ -104,7 +104,7 @@ class Judge {
     const Anchor network{kFibre, 0, words[0] & kNetworkBits};
     const float expected = births < kLeastBirths ? 0
                                                  : rates_.observe(network, births, kNetworkPrior,
-                                                                  false, turn_, unwanted);
+                                                                  kBurstSurprise, turn_, unwanted);
     by_port_.drain([&](uint32_t port, uint32_t count) {
       const Target target = target_of(words[0] & kNetworkBits, port, 0, 0);
       observe(anchor_of(kNetworkPort, 0, target), count, expected * ports_.of(port));
@@ -117,13 +117,14 @@ class Judge {
   }
 
  private:
-  // Chance gives many hosts a few new callers. So small bursts add up only for a source, and at a
-  // host and port that is otherwise quiet.
   float observe(const Anchor& anchor, uint64_t births, float prior, bool is_quiet = false) {
     if (births < kLeastBirths) return prior;
     if (found_.bursts.size() > 4 * Candidates::kMostOfKind) found_.keep_best();
-    return rates_.observe(anchor, std::min<uint64_t>(births, UINT32_MAX), prior,
-                          is_quiet || anchor.source != 0, turn_, found_.bursts);
+    const float least = is_quiet             ? kLeastOfQuietPort
+                        : anchor.source != 0 ? kLeastOfSource
+                                             : kBurstSurprise;
+    return rates_.observe(anchor, std::min<uint64_t>(births, UINT32_MAX), prior, least, turn_,
+                          found_.bursts);
   }
 
   void judge_host(std::span<const Target> words) {
@@ -144,8 +145,11 @@ class Judge {
       const uint32_t count = births_in(of_port);
       if (count >= kLeastBirths) {
         const bool is_quiet = std::ranges::none_of(of_port, settled_in);
+        // The host's own rate may have been learnt from just these births.
+        const float of_host =
+            is_quiet ? std::min(expected, static_cast<float>(births - count)) : expected;
         observe(anchor_of(kHostPort, 0, of_port[0]), count,
-                kHostPortPrior + expected * ports_.of(port_in(of_port[0])), is_quiet);
+                kHostPortPrior + of_host * ports_.of(port_in(of_port[0])), is_quiet);
       }
       if (may_stand_out) judge_fibres(of_port, count, expected);
     });

@@ -10,9 +10,7 @@ namespace {
 
 constexpr double kDispersion = 16;  // A rate varies by the inverse root of this.
 constexpr float kLeastExpected = 0.01F;
-constexpr float kBurstSurprise = 12;
-constexpr float kCarriedSurprise = 4;  // Smaller bursts add up over the periods, from this on.
-constexpr float kCarriedShare = 0.9F;  // What is left of them after a period.
+constexpr float kCarriedShare = 0.9F;  // What is left of small bursts after a period.
 constexpr uint32_t kDayAges = (2U << FibreMemory::kTicks) - 1;
 constexpr uint32_t kYesterdayAges = 7U << FibreMemory::kYoungTicks;
 constexpr float kLearningRate = 0.25F;
@@ -48,7 +46,7 @@ void PortShares::learn(std::span<const double> births_by_bucket) {
     shares_[i] += static_cast<float>(step * (births_by_bucket[i] / all - shares_[i]));
 }
 
-float Rates::observe(const Anchor& anchor, uint32_t births, float prior, bool adds_up, Turn turn,
+float Rates::observe(const Anchor& anchor, uint32_t births, float prior, float least, Turn turn,
                      std::vector<Candidate>& candidates) {
   const auto key = static_cast<uint32_t>(anchor.digest());
   const auto found = usual_.find(key);
@@ -65,13 +63,13 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, bool ad
   const float usual = std::max({mean, prior, kLeastExpected});
   const float expected = std::max(usual, (bursts.ages & kYesterdayAges) != 0 ? bursts.most : 0);
   const float surprise = turn.judges ? burst_surprise(births, expected) : 0;
-  const float least = adds_up ? kCarriedSurprise : kBurstSurprise;
   if (surprise >= least) {
     if (carried + surprise >= kBurstSurprise) {
       candidates.push_back({anchor, (count - expected) * narrowness(anchor.kind), expected,
                             std::max(least, kBurstSurprise - carried), surprise});
     }
-    carried = std::min(2 * kBurstSurprise, carried + surprise - kCarriedSurprise / 2);
+    carried =
+        std::min(2 * kBurstSurprise, carried + surprise - std::min(least, kLeastOfSource) / 2);
   } else {
     mean += (count - mean) * (mean > 0 ? kLearningRate : 1);
   }

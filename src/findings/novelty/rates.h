@@ -11,6 +11,13 @@ namespace tidecp::patterns {
 // An anchor with fewer births in a period is neither judged nor remembered.
 inline constexpr uint32_t kLeastBirths = 3;
 
+// In nats: the surprise that makes a burst, and from which smaller ones add up over the periods.
+// Chance gives many hosts a few new callers, so they do only for a source, and at a host and port
+// that has no settled caller.
+inline constexpr float kBurstSurprise = 12;
+inline constexpr float kLeastOfSource = 5;
+inline constexpr float kLeastOfQuietPort = 4;
+
 // The surprise in nats of so many births: the deviance of a negative binomial. It is zero unless
 // they are over twice what was expected.
 float burst_surprise(double births, double expected);
@@ -59,9 +66,9 @@ class Rates {
   };
 
   // Returns what was expected: the anchor's own rate, or `prior` if that is more. Adds a candidate
-  // if the births surprise. Such a burst is usual only at the same time of the next day. Smaller
-  // ones count towards one if the anchor `adds_up`, and are otherwise learnt as usual.
-  float observe(const Anchor& anchor, uint32_t births, float prior, bool adds_up, Turn turn,
+  // if the births surprise. Such a burst is usual only at the same time of the next day. A smaller
+  // surprise counts towards one if it is at least `least`, and is otherwise learnt as usual.
+  float observe(const Anchor& anchor, uint32_t births, float prior, float least, Turn turn,
                 std::vector<Candidate>& candidates);
 
   void prefetch(const Anchor& anchor) const {
