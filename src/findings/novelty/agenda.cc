@@ -96,6 +96,7 @@ Periods up_to(Periods periods, uint64_t last) {
 // The periods that have had rows since they were judged.
 struct Lateness {
   Counts periods;
+  std::map<uint64_t, uint64_t> gains;
   double new_cells = 0;
 };
 
@@ -104,8 +105,9 @@ Lateness find_late(Periods judged, const Agenda::Situation& now) {
   for (const auto [start, cells] : judged) {
     const auto found = now.listed.closed.find(start);
     const uint64_t before = found != now.listed.closed.end() ? found->second : 0;
-    if (cells != before || now.changed.contains(start)) late.periods.emplace_back(start, cells);
-    late.new_cells += static_cast<double>(cells - std::min(cells, before));
+    if (cells == before && !now.changed.contains(start)) continue;
+    late.periods.emplace_back(start, cells);
+    late.new_cells += static_cast<double>(late.gains[start] = cells - std::min(cells, before));
   }
   return late;
 }
@@ -175,6 +177,7 @@ Agenda Agenda::of(const Situation& now) {
       agenda.settling_ticks = settling_ticks_of(agenda.relearnt.size());
     } else if (has_time) {
       add_starts(late.periods, agenda.late);
+      agenda.late_cells = late.gains;
     } else {
       agenda.puts_off = is_outdated;
     }

@@ -16,6 +16,7 @@ struct Agenda {
   std::vector<uint64_t> closing;   // These are judged and learnt,
   std::vector<uint64_t> open;      // and these only judged.
 
+  std::map<uint64_t, uint64_t> late_cells;    // How many each late period has gained.
   std::optional<uint64_t> judges_again_from;  // The patterns that began then or later are void.
   bool puts_off = false;                      // Late rows must wait for a later search.
   Progress progress;                          // Once this has been done.

@@ -1,6 +1,7 @@
 #include "findings/novelty/detector.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "base/parallel.h"
 #include "findings/novelty/agenda.h"
@@ -121,6 +122,7 @@ class Detector::Search {
   // A period that is too large has the last of the sources that are counted.
   void carry_out(const Agenda& agenda, const std::map<uint64_t, uint64_t>& last_sources) {
     using enum Purpose;
+    late_cells_ = agenda.late_cells;
     const uint64_t seconds = period_seconds(terms_.bin_seconds);
     std::vector<Period> coming;
     std::vector<Purpose> purposes;
@@ -177,6 +179,7 @@ class Detector::Search {
                                   last_source, is_late};
     PeriodPass pass(terms);
     PeriodPass::Counted counted = pass.count(groups, own_.rates_.size() * team_.size());
+    if (is_late && has_forgotten(counted.births_by_port, late_cells_.at(period.start))) return;
     // In the first period all fibres are new, which says nothing of rates.
     if (period.tick > 0) {
       const Candidates best = judge_parts(Counts::deal(team_, std::move(counted.by_thread)), turn);
@@ -191,6 +194,14 @@ class Detector::Search {
     if (!turn.learns) return;
     own_.learnt_.push_back(period);
     if (own_.learnt_.size() > kRelearntTicks) own_.learnt_.erase(own_.learnt_.begin());
+  }
+
+  // A full memory forgets the oldest fibres, which then seem to have come late. That shows as
+  // more births than the period has gained cells. A few may be old fibres that have risen.
+  bool has_forgotten(std::span<const double> births_by_port, uint64_t gained) {
+    std::array births{std::reduce(births_by_port.begin(), births_by_port.end())};
+    team_.sum(births);
+    return births[0] > static_cast<double>(gained + kLeastBirths);
   }
 
   Followed agree_on_followed(const Period& period) {
@@ -235,6 +246,7 @@ class Detector::Search {
   const tensor::CellStore& store_;
   const Terms& terms_;
   Tracker& tracker_;
+  std::map<uint64_t, uint64_t> late_cells_;
 };
 
 Detector::Result Detector::search(Team& team, const tensor::CellStore& store, const Result& listed,
