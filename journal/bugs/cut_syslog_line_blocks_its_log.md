@@ -11,10 +11,11 @@
 | Store the cut line's length, and match a prefix | Not built. Every record would have to keep its text, and a cut in the first line changes the key under which the cursor is found. The row may also be wrong, if the cut took its flags |
 | Hold back every message with no line ending | Not built. Exports that are joined by line endings would always lack their last row |
 | Hold it back if it is readable, and the parser ignores its tail | Tried. Both scripts still failed, and so did the random cuts that fall before the port, since a broken line is recorded too |
-| **Hold it back if the like messages above it all have more fields** | Kept |
+| Hold it back if the like messages above it all have more fields | Kept, since it also keeps a cut port or flag from being stored. Alone it was not enough: a tester of the fix blocked a log whose lines have two shapes in 6 of 70 cuts, and one that ends in free text in 8 of 24 (`cut_line_of_a_mixed_log_blocks_it`) |
+| **Let the cursor vouch for all but that line** | Kept. An unended message goes into the cursor's hash as a constant, so any record may later stand in its place. It needs no text and no new field |
 
 Messages are alike if they have the same keys, or with no keys the same fields but for their digits.
 
-**Test:** `test_copies_of_a_growing_log_may_end_at_any_byte`, in four formats. It passed with a cut in each of 59 lines, and keeps 11 of them for speed.
+**Test:** `test_copies_of_a_growing_log_may_end_at_any_byte`, in five formats and with lines of three shapes.
 
-**Left:** a cut message with no like one in the 32 KiB above it, such as a log's very first line, still looks whole.
+**Open:** a copy that ends inside a log's very first line counts that row twice, since a cursor is found by its first row. `test_a_copy_may_end_in_the_first_line` is expected to fail.

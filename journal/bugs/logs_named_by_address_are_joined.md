@@ -10,4 +10,6 @@
 
 **Test:** `LogOf.TakesNoPartOfAnAddressForADateOrANumber`, and `test_logs_that_are_named_by_address_are_of_different_devices`, which fails on 0.8.0.
 
-**Left:** a serial number of six digits, as in `fw-100234.log`, still passes for a date. [Whole messages are no longer joined](first_row_is_glued_to_another_file.md), so that now matters only for the year.
+A tester of the fix showed the same with `ip-172-31-10-1.log`, `192_168_10_1.log` and a serial number (`logs_named_by_host_get_the_next_year`). So an address may have dashes or underscores, unless it reads as a date, and a number of nine digits or more must begin as a date or an epoch time does.
+
+**Left:** a serial number of six to eight digits still passes for a rotation's count, which has the same form.

@@ -10,7 +10,7 @@
 
 - A `grew` of a finding outside the set is its opening.
 - The ends of findings in the set are read from the unfiltered events, in a short form.
-- When no event waits, the filtered list is compared with the set, at most every 10 s and for a tenth of the time. A finding that is listed and not open is sent as `opened`.
+- The filtered list is compared with the set, at most every 10 s and for a tenth of the time. A finding that is listed and not open is sent as `opened`.
 
 | The id of such an opening | Outcome |
 |---|---|
@@ -20,6 +20,8 @@
 
 Putting every end that fails a filter into `other_ends` would have been one line in the server. It mends only the ends, and hands a site's filter the ends of all other sites.
 
-**Test:** `tests/alerts/test_alert_filters.py` draws four threat lists and four rounds of scans, and lets a beacon ripen. Both tests fail on 0.8.0. Two mocks in `test_delivery.py` had to follow: one now has a list of findings, and the other filters only when asked to.
+A tester of the fix found two gaps. We had compared the list only after a poll with no event, which a busy cluster never has (`newcomer_starves_on_a_busy_cluster`); it now goes by the clock alone. And a bound token cannot see the end of a finding whose host has left its site (`bound_forwarder_never_ends_a_moved_host`). An open finding that is neither listed nor has any visible event now ends as `forgotten`, under an id that no event has.
+
+**Test:** `tests/alerts/test_alert_filters.py` draws four threat lists and four rounds of scans, and lets a beacon ripen. Both tests fail on 0.8.0, and two more cover those gaps. Two mocks in `test_delivery.py` had to follow: one now has a list of findings, and the other filters only when asked to.
 
 **Cost:** a filtered forwarder with open findings also reads all events in their short form.

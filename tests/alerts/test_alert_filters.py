@@ -1,14 +1,18 @@
 """A receiver hears of every finding that enters its filter, also with no event, and then of its end."""
 
+import json
 import random
+import threading
 from collections import defaultdict
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from promises.nemesis import eventually
+from support.access import Secured, client_for
 from support.alerts import types_of
-from support.api import ask
-from support.findings import Feed, calls, port_scan
+from support.api import ask, put
+from support.findings import START, Feed, calls, port_scan
 from support.receivers import Plant, plant
-from support.trial import StartCluster, tidecp
+from support.trial import TIDECP, StartCluster, tidecp
 
 __all__ = ["plant"]
 
@@ -57,3 +61,49 @@ def test_a_beacon_opens_when_its_score_has_risen_far_enough(start_cluster: Start
     eventually("its end", lambda: "ended" in types_of(hook.events, "198.51.100.1"))
     assert len({it["id"] for it in hook.events}) == 2
     assert {it["type"] for it in hook.events} == {"opened", "ended"}
+
+
+def test_a_newcomer_waits_for_no_pause_in_the_events(start_cluster: StartCluster, plant: Plant) -> None:
+    feed, hook = Feed(start_cluster(1, rank=2)), plant.webhook()
+    feed.send(port_scan("198.51.100.1", "10.0.0.1"))
+    (event,) = feed.events(0, 1)
+    polls: list[str] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        """A node at which another finding's event has always come since the last poll."""
+
+        def do_GET(self) -> None:
+            reply = feed.cluster.transport.get(feed.cluster.urls[0] + self.path)
+            document = reply.json()
+            if "events" in document and "tag=" in self.path:
+                polls.append(self.path)
+                document |= {"after": event["id"] + len(polls), "last": event["id"] + len(polls)}
+            self.send_response(reply.status)
+            self.end_headers()
+            self.wfile.write(json.dumps(document).encode())
+
+    server = plant.stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+    threading.Thread(target=server.serve_forever).start()
+    plant.stack.callback(server.shutdown)
+    flags = "--url", f"http://127.0.0.1:{server.server_port}", "--state", plant.folder / "state"
+    plant.start("forward", TIDECP, "forward", *flags, "--webhook", hook.url, "--tag", "threat")
+    eventually("some polls", lambda: len(polls) > 2)
+    assert ask(feed.cluster, "PUT", "/v1/networks", "network,tags\n198.51.100.1,threat\n").status == 200
+    assert hook.await_source("198.51.100.1")["id"] == event["id"]
+
+
+def test_a_finding_ends_when_its_host_leaves_a_bound_tokens_site(start_cluster: StartCluster, plant: Plant) -> None:
+    secured, hook = Secured(start_cluster, plant.folder, nodes=1), plant.webhook()
+    cluster, keys = secured.cluster, secured.keys
+    assert ask(cluster, "PUT", "/v1/networks", "network,site\n10.1.0.0/16,north\n10.2.0.0/16,north\n").status == 200
+    client_for(cluster, keys, "north", "read")
+    plant.forward(cluster, "--ca-file", keys / "ca.pem", "--token-file", keys / "north.token", "--webhook", hook.url)
+    put(
+        cluster,
+        "p/0",
+        "".join(f"198.51.100.{it},10.{it}.0.1,{port},{START},1\n" for it in (1, 2) for port in range(1, 99)),
+    )
+    eventually("both openings", lambda: len(hook.events) == 2)
+    assert ask(cluster, "PUT", "/v1/networks", "network,site\n10.2.0.0/16,north\n").status == 200
+    eventually("an end", lambda: len(hook.events) > 2)
+    assert [types_of(hook.events, f"198.51.100.{it}") for it in (1, 2)] == [["opened", "ended"], ["opened"]]

@@ -399,9 +399,9 @@ class Forgetful:
 
         self.url = serve(plant, Handler)
 
-    def forward(self, hook: Webhook) -> Program:
+    def forward(self, hook: Webhook, *filters: str) -> Program:
         flags = ["--url", self.url, "--webhook", hook.url, "--state", self.plant.folder / "state"]
-        return self.plant.start("forward", TIDECP, "forward", *flags, "--host", "198.51.100.0/29")
+        return self.plant.start("forward", TIDECP, "forward", *flags, *filters)
 
 
 def test_a_forgotten_reopening_comes_under_an_id_of_its_own(feed: Feed, plant: Plant) -> None:
@@ -445,7 +445,7 @@ def test_each_finding_ends_once_although_an_end_is_forgotten(feed: Feed, plant: 
 
 def test_an_end_is_delivered_although_the_opening_that_passed_is_forgotten(feed: Feed, plant: Plant) -> None:
     node, hook = Forgetful(feed, plant), plant.webhook()
-    forwarder = node.forward(hook)
+    forwarder = node.forward(hook, "--host", "198.51.100.1")
     scan(feed, 1, 9)
     await_bookmark(plant, 2)
     forwarder.stop()

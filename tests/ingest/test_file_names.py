@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from promises.nemesis import Cluster
+from promises.nemesis import Cluster, eventually
 from support.sensor import Site
 from support.trial import StartCluster, run
 from support.upgrade import PREVIOUS
@@ -18,6 +18,8 @@ FORMS = {
     " (198.51.100.7/{port}) to inside:{host}/40000 ({host}/40000)",
     "pfsense": "{time} fw filterlog[9]: 5,,,1000000103,igb0,match,block,in,4,0x0,,64,{port},0,DF,6,tcp,60,{host},"
     "198.51.100.7,40000,{port},0,S,{epoch},,64240,,mss;sackOK;TS;nop;wscale",
+    "pfsense with no host": "{time} filterlog[9]: 5,,,1000000103,igb0,match,block,in,4,0x0,,64,1,0,DF,17,udp,60,{host},"
+    "198.51.100.7,40000,{port},40",
     "ufw": "{time} fw kernel: [UFW BLOCK] IN=eth0 OUT= SRC={host} DST=198.51.100.7 PROTO=TCP SPT=40000 DPT={port}"
     " WINDOW=1024 RES=0x00 SYN URGP=0",
     "cef": "CEF:0|Maker|Wall|1|100|deny|3|rt={epoch}000 src={host}"
@@ -61,12 +63,22 @@ def test_a_rotation_at_any_byte_and_a_missing_last_line_ending_lose_no_row(tmp_p
 @pytest.mark.parametrize("form", FORMS)
 def test_copies_of_a_growing_log_may_end_at_any_byte(cluster: Cluster, tmp_path: Path, form: str) -> None:
     site, chance = Site(cluster, tmp_path), random.Random(form)
-    rows = [f"{it}\n" for it in lines(form, range(1, 61), site.host)]
-    for whole in 1, 2, 3, *range(5, 60, 7):
+    tails = [""] if "pfsense" in form else ["", " app=web", " msg=some words in a row"]
+    rows = [f"{it}{chance.choice(tails)}\n" for it in lines(form, range(1, 61), site.host)]
+    for whole in 1, 2, 3, *range(5, 60, 3):
         cut = chance.randrange(len(rows[whole]) // 2, len(rows[whole]))
         site.ingest(site.write("fw.log", "".join(rows[:whole]) + rows[whole][:cut]))
-    site.ingest(site.write("fw.log", "".join(rows).rstrip()))
+    site.ingest(site.write("fw.log", "".join(rows)))
     site.await_rows(range(1, 61))
+
+
+@pytest.mark.xfail(reason="a log is found by its first row", raises=AssertionError)
+def test_a_copy_may_end_in_the_first_line(cluster: Cluster, tmp_path: Path) -> None:
+    site = Site(cluster, tmp_path)
+    text = "\n".join([*lines("ufw", range(1, 21), site.host), ""])
+    for copy in text.partition(" URGP")[0], text:
+        site.ingest(site.write("fw.log", copy))
+    assert eventually("the rows", site.held) == Counter(range(1, 21))
 
 
 def test_a_header_is_carried_on_without_its_byte_order_mark(tmp_path: Path) -> None:

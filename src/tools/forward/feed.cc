@@ -1,5 +1,6 @@
 #include "tools/forward/feed.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/json.hpp>
@@ -16,6 +17,7 @@ namespace json = boost::json;
 constexpr std::string_view kBrief = "&top=1";
 constexpr Duration kDiscoveryLimit = 2s;
 constexpr uint64_t kLeastJump = 1'000'000'000;  // Of the ids, in a restore.
+constexpr uint64_t kIdsOfNoEvent = uint64_t{1} << 52;
 
 uint64_t number(const json::value& document, std::string_view name) {
   return document.at(name).to_number<uint64_t>();
@@ -101,9 +103,10 @@ Feed::Page Feed::read(const Progress& progress) {
       (progress.was_of_fork || (progress.after > 0 && !event_of(progress.after)))) {
     if (Page page = amends(progress, number(reply, "last")); !page.events.empty()) return page;
   }
-  Page page = page_of(std::move(reply.as_object()), progress);
-  if (page.is_last && page.after == progress.after && progress.open) add_newcomers(page, progress);
-  return page;
+  if (progress.is_own && progress.open && std::chrono::steady_clock::now() >= next_listing_) {
+    if (Page page = silent_changes(progress); !page.events.empty()) return page;
+  }
+  return page_of(std::move(reply.as_object()), progress);
 }
 
 // Of every finding, in a short form. It goes on at the oldest if the next are forgotten.
@@ -222,33 +225,61 @@ void Feed::fit_to_receiver(Page& page, const Progress& progress) {
   }
 }
 
-// A finding enters a filter with no event if its score rises, or the table of networks changes. Its
-// opening then takes the id of its last event, which the receiver never got.
-void Feed::add_newcomers(Page& page, const Progress& progress) {
-  const Time began = std::chrono::steady_clock::now();
-  if (began < next_listing_) return;
-  std::map<uint64_t, Event> newcomers;
-  for (Event& event : list_if_published().value_or(std::vector<Event>())) {
+// What has changed with no event: a score has risen, or the table of networks is new.
+Feed::Page Feed::silent_changes(const Progress& progress) try {
+  const auto now = std::chrono::steady_clock::now;
+  const absl::Cleanup schedule = [&, began = now()] {
+    next_listing_ = now() + std::max<Duration>(10 * (now() - began), kPolicy.listing_interval);
+  };
+  Listing listing = list();
+  Page page{.events = lost_from_sight(progress, listing), .after = progress.after};
+  page.is_amends = !page.events.empty();
+  if (!page.is_amends) page.events = newcomers(progress, std::move(listing));
+  return page;
+} catch (const Error& error) {
+  if (error.code() != Code::kNotFound) throw;
+  return {};  // There is no version yet.
+}
+
+// Each opening takes the id of its finding's last event, which the receiver never got.
+std::vector<Event> Feed::newcomers(const Progress& progress, Listing listing) {
+  std::map<uint64_t, Event> unknown;
+  for (Event& event : listing.events) {
     const uint64_t finding = finding_id(event);
     if (finding <= progress.after && !progress.open->contains(finding))
-      newcomers.emplace(finding, std::move(event));
+      unknown.emplace(finding, std::move(event));
   }
-  std::set<uint64_t> outdated;  // The list lags the events.
-  if (!newcomers.empty()) {
-    visit_events(newcomers.begin()->first - 1, UINT64_MAX, [&](const Event& it) {
-      const auto newcomer = newcomers.find(finding_id(it));
-      if (newcomer == newcomers.end()) return;
-      newcomer->second["id"] = id_of(it);
-      outdated.erase(newcomer->first);
-      if (is_end(it) || id_of(it) > progress.after) outdated.insert(newcomer->first);
-    });
+  if (unknown.empty()) return {};
+  std::set<uint64_t> outdated;  // The list may be behind the receiver's events, or ahead of them.
+  visit_events(unknown.begin()->first - 1, UINT64_MAX, [&](const Event& it) {
+    const auto opening = unknown.find(finding_id(it));
+    if (opening == unknown.end()) return;
+    opening->second["id"] = id_of(it);
+    outdated.erase(opening->first);
+    if (is_end(it) || id_of(it) > progress.after) outdated.insert(opening->first);
+  });
+  std::vector<Event> openings;
+  for (auto& [finding, event] : unknown) {
+    if (!outdated.contains(finding)) openings.push_back(std::move(event));
   }
-  for (auto& [finding, event] : newcomers) {
-    if (!outdated.contains(finding)) page.events.push_back(std::move(event));
+  std::ranges::sort(openings, {}, id_of);
+  return openings;
+}
+
+// The ends of findings that a bound token may no longer see. Only one that two listings lack, also
+// with no filter, is worth reading all events for.
+std::vector<Event> Feed::lost_from_sight(const Progress& progress, const Listing& listing) {
+  std::set<uint64_t> unlisted = *progress.open;
+  for (const Event& it : listing.events) unlisted.erase(finding_id(it));
+  if (!unlisted.empty() && !selection_.filters.empty()) {
+    for (const Event& it : list(kBrief).events) unlisted.erase(finding_id(it));
   }
-  std::ranges::sort(page.events, {}, id_of);
-  const Time now = std::chrono::steady_clock::now();
-  next_listing_ = now + std::max<Duration>(10 * (now - began), kPolicy.listing_interval);
+  const std::set<uint64_t> before = std::exchange(unlisted_, std::move(unlisted));
+  if (std::ranges::none_of(unlisted_, [&](uint64_t it) { return before.contains(it); })) return {};
+  std::vector<Event> ends =
+      missed_ends(progress, outcome_after(progress.after), listing.version, "forgotten");
+  for (Event& end : ends) end["id"] = kIdsOfNoEvent + finding_id(end);
+  return ends;
 }
 
 // A finding has the id of the event that first opened it, and a receiver may drop that as a repeat.

@@ -37,7 +37,8 @@ class Feed {
     bool is_last = false;
     std::optional<std::vector<Event>> open;  // After this page, if the progress did not say.
 
-    // Its events undo those that a restore has lost. The cluster never gives their ids.
+    // Its events undo those that a restore has lost, or end what is out of sight. The cluster never
+    // gives their ids.
     bool is_amends = false;
   };
 
@@ -81,7 +82,9 @@ class Feed {
   Listing list(std::string_view filters);
   Page page_of(boost::json::object reply, const Progress& progress);
   void fit_to_receiver(Page& page, const Progress& progress);
-  void add_newcomers(Page& page, const Progress& progress);
+  Page silent_changes(const Progress& progress);
+  std::vector<Event> newcomers(const Progress& progress, Listing listing);
+  std::vector<Event> lost_from_sight(const Progress& progress, const Listing& listing);
   Page bridge(const Progress& progress, uint64_t forgotten);
   std::optional<std::vector<Event>> list_if_published();
   Event completed(Event event) const;
@@ -92,6 +95,7 @@ class Feed {
   Lineage lineage_;
   std::string name_;
   Time next_listing_;
+  std::set<uint64_t> unlisted_;  // The open findings that the last one lacked.
 };
 
 }  // namespace tidecp::forward

@@ -26,12 +26,17 @@ TEST(LogOf, KnowsTheUsualNamesOfRotatedFiles) {
 
 TEST(LogOf, TakesNoPartOfAnAddressForADateOrANumber) {
   for (const std::string log :
-       {"10.0.0.1", "192.168.10.1.log", "fw-172.16.0.254.log", "fw.10.1.1.1"}) {
+       {"10.0.0.1", "192.168.10.1.log", "fw-172.16.0.254.log", "fw.10.1.1.1", "ip-172-31-10-1.log",
+        "192_168_10_1.log", "PA-001801012341.log"}) {
     for (const char* rotation : {"", ".1", ".2.gz", "-20260101"})
       EXPECT_EQ(log_of(log + rotation), log);
   }
   EXPECT_EQ(log_of("10.0.0.1-2026-01-01.log"), "10.0.0.1.log");
-  EXPECT_EQ(log_of("fw.2026.10.11.12.30.log"), "fw.log");
+  for (const char* name :
+       {"fw.2026.10.11.12.30.log", "fw-26-10-11-12.log", "fw-202601011200.log", "fw_2601011200.log",
+        "fw-1767225600.log", "fw-1767225600123.log", "fw-000123.log", "fw-2026-10-11-12-30.log"}) {
+    EXPECT_EQ(log_of(name), "fw.log") << name;
+  }
 }
 
 // A cluster that can be away, so that calls wait.

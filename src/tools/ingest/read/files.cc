@@ -69,20 +69,26 @@ class Finder {
   std::set<FileId> seen_;
 };
 
-// The length of the name up to the end of an IPv4 address in it, or 0. That names a device.
-size_t through_address(std::string_view name) {
-  static const std::regex kAddress(fmt::format(R"((^|[^0-9.]|[^0-9]\.){0}(\.{0}){{3}}(?![0-9]))",
-                                               "(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])"));
+// The length of the name up to the end of a part that names a device, or 0. That is an IPv4
+// address, also as in ip-10-0-0-1, or a serial number: one that is too long for a count, and does
+// not begin as a date or an epoch time does.
+size_t through_device(std::string_view name) {
+  static const std::regex kDevice(fmt::format(
+      R"((^|[^0-9._-]|[^0-9][._-])({0}(\.{0}){{3}}|(?!{1}){0}([_-]{0}){{3}}|(?!{2})[0-9]{{9,}})(?![0-9]))",
+      "(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])",
+      "[23][0-9][_-](1[0-2]|[1-9])[_-](3[01]|[12]?[0-9])[_-]",
+      "(20)?[0-9]{2}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])|[12][0-9]{9}([0-9]{3})*(?![0-9])"));
   std::cmatch found;
-  if (std::ranges::count(name, '.') < 3 ||
-      !std::regex_search(name.data(), name.data() + name.size(), found, kAddress))
+  if (std::ranges::count_if(name, absl::ascii_isdigit) < 4 ||
+      !std::regex_search(name.data(), name.data() + name.size(), found, kDevice)) {
     return 0;
+  }
   return found.position() + found.length();
 }
 
 // The name without a last part that is a date, or a number after a dot.
 std::string_view without_number(std::string_view name) {
-  const size_t word = std::max(name.find_last_not_of("0123456789.-_:T") + 1, through_address(name));
+  const size_t word = std::max(name.find_last_not_of("0123456789.-_:T") + 1, through_device(name));
   const size_t start = name.find_first_of(".-_", word);
   if (start == 0 || start == name.npos) return name;
   const auto digits = std::ranges::count_if(name.substr(start), absl::ascii_isdigit);
@@ -137,7 +143,7 @@ std::string log_of(const std::string& path) {
   const fs::path name = fs::path(unpacked(path)).filename();
   std::string log(name.extension() == ".old" ? name.stem().native()
                                              : without_number(name.native()));
-  if (log == name.native() && through_address(log) < log.size()) {
+  if (log == name.native() && through_device(log) < log.size()) {
     log = fmt::format("{}{}", without_number(name.stem().native()), name.extension().native());
   }
   return fs::path(path).parent_path() / log;

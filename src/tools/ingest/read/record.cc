@@ -11,10 +11,12 @@ Record::Record(const parsers::Fingerprint& row)
     : key(row.key), hash(row.hash), text(row.last_field), may_be_half(!row.is_object) {}
 
 uint32_t Record::cut() const {
+  if (may_lack_fields) return kCutAnywhere;
   return is_unended && key != hash ? parsers::last_field_of(text).size() + 1 : 0;
 }
 
 uint64_t Record::hash_if(uint32_t cut) const {
+  if (cut == kCutAnywhere) return 0;
   return cut == 0 || key == hash ? hash
                                  : checksum(parsers::last_field_of(text).substr(0, cut - 1), key);
 }

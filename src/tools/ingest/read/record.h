@@ -30,6 +30,7 @@ struct Record {
   std::optional<uint64_t> old_digest;
 
   bool is_unended = false;       // Its line has no ending, and so may have been cut short.
+  bool may_lack_fields = false;  // It is also a message, which reads as a row without its last.
   bool may_be_half = false;      // It is a table's row on line 1, so it may end a split line.
   bool may_be_known = false;     // The cluster has a log that begins with such a record.
   bool may_be_landmark = false;  // It has one with a landmark that begins so.
@@ -45,6 +46,8 @@ struct Record {
   bool has_firm_flow() const { return flow && flow->standing != parsers::Standing::kStandIn; }
 
   uint32_t mark() const { return static_cast<uint32_t>(hash); }
+
+  static constexpr uint32_t kCutAnywhere = UINT32_MAX;
 
   // What `cut` is for this record in a Cursor.
   uint32_t cut() const;

@@ -5,6 +5,7 @@
 #include "flows/unsure.h"
 #include "tensor/entries/entries.h"
 #include "tools/ingest/read/last_line.h"
+#include "tools/parsers/detect.h"
 #include "tools/parsers/text.h"
 
 namespace tidecp::ingest {
@@ -134,7 +135,11 @@ void Scanner::read_last_line(std::string_view line, End end, Writer writer) {
   }
   const size_t above = records_.size();
   parse(line);
-  if (records_.size() > above) records_.back().is_unended = is_unended;
+  if (records_.size() == above) return;
+  records_.back().is_unended = is_unended;
+  records_.back().may_lack_fields = is_unended && reader_.header().empty() &&
+                                    !parsers::starts_json(line) &&
+                                    parsers::is_message(line, options_);
 }
 
 // Why a last line that has no ending is not sent, or empty. Zeek ends every line.

@@ -39,8 +39,8 @@ size_t Opening::shared_with(Records records) const {
 
 void Place::add(const Record& record) {
   ++records;
-  hash = chained(hash, record.hash);
   cut = record.cut();
+  hash = chained(hash, record.may_lack_fields ? record.hash_if(cut) : record.hash);
   digest += record.digest;
 }
 
@@ -65,8 +65,11 @@ void Cursor::add(const Record& record) {
 size_t Cursor::shared_with(Records records) const {
   size_t shared = 0;
   for (const Record& record : records.first(std::min(records.size(), opening.size()))) {
-    const uint64_t hash = record.hash_if(shared + 1 == place.records ? place.cut : 0);
-    if (static_cast<uint32_t>(hash) != opening.marks[shared]) break;
+    const uint32_t cut = shared + 1 == place.records ? place.cut : 0;
+    const bool is_same = cut == Record::kCutAnywhere
+                             ? shared > 0 || record.mark() == opening.marks[0]
+                             : static_cast<uint32_t>(record.hash_if(cut)) == opening.marks[shared];
+    if (!is_same) break;
     ++shared;
   }
   return shared;

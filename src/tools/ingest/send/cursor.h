@@ -39,6 +39,7 @@ struct Place {
   uint64_t digest = 0;  // Of their flows that count, as in a receipt.
 
   // If the last record had no line end, one more than the length of its last field. Otherwise 0.
+  // A message may lack more, so with Record::kCutAnywhere any record stands in its place.
   uint32_t cut = 0;
 
   void add(const Record& record);

@@ -59,8 +59,9 @@ bool are_two_messages(std::string_view rest, std::string_view first, const Optio
   if (!options.schema.is_flows() || !options.fields.empty()) return false;
   const auto is_whole = [&](std::string_view line) {
     const SyslogLine syslog = SyslogLine::split(trimmed(line));
-    if (!syslog.time.empty()) return std::ranges::count(trimmed(syslog.rest), ' ') > 1;
-    return make_message_format(options)->parse(line).kind == Row::Kind::kEntry;
+    if (syslog.time.empty())
+      return make_message_format(options)->parse(line).kind == Row::Kind::kEntry;
+    return std::ranges::count(trimmed(syslog.rest), ' ') > 1 || is_message(line, options);
   };
   return is_whole(rest) && is_whole(first);
 } catch (const Error&) {
