@@ -11,9 +11,9 @@ namespace {
 
 // Reads the text whole, or a line at a time as a follower may.
 std::vector<parsers::Flow> flows_of(std::string_view text, bool by_lines) {
-  constexpr size_t kFewConnections = 10;
+  constexpr parsers::Limits kLimits{.connections = 10};
   const parsers::Options options{.year = "2026"};
-  parsers::Reader reader(options, {.past = std::make_shared<parsers::Past>(kFewConnections)});
+  parsers::Reader reader(options, {.past = std::make_shared<parsers::Past>(kLimits)});
   parsers::Output out;
   while (!text.empty()) {
     const size_t size = std::min(by_lines ? text.find('\n') : text.npos, text.size() - 1) + 1;
@@ -40,7 +40,8 @@ void read_connections(BytesView bytes) {
 
 void read_site_map(BytesView bytes) {
   const parsers::SiteMap map = parsers::SiteMap::parse(bytes);
-  if (const std::optional<Key> site = map.find("10.9.9.1")) map.name_of(*site);
+  constexpr std::array<std::string_view, 1> kNames{"10.9.9.1"};
+  if (const std::optional<Key> site = map.find(kNames)) map.name_of(*site);
 }
 
 std::vector<Bytes> sample_site_maps() {
