@@ -34,7 +34,8 @@ fragments::NodeSet find_breaking(std::span<const NodeId> nodes, const Reports& r
     }
   }
   if (broken.empty()) return {};
-  const auto cover = cover_bad_links(linked, broken, voters.size() / 2 + 1);
+  // A few sound nodes may be unheard, or have had a break of their own.
+  const auto cover = cover_bad_links(linked, broken, voters.size() / 2 + 1 - voters.size() / 8);
   if (!cover) return {};
 
   // A link between two suspects says nothing about either.

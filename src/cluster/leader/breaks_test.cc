@@ -40,8 +40,18 @@ TEST_F(BreaksTest, AllOfItsConnectionsMayBreakOnce) {
 }
 
 TEST_F(BreaksTest, NobodyIsBlamedIfNoMajorityIsSpared) {
-  for (NodeId node = 0; node < 9; ++node) note(node, (node + 1) % 9, kAlways);
+  for (NodeId node = 0; node < 9; ++node) {
+    for (const NodeId step : {1, 2}) note(node, (node + step) % 9, kAlways);
+  }
   EXPECT_EQ(breaking(), Nodes{});
+}
+
+TEST_F(BreaksTest, AChanceBreakAmongABareMajorityHidesNobody) {
+  for (NodeId bad = 5; bad < 9; ++bad) {
+    for (NodeId node = 0; node < bad; ++node) note(bad, node, kAlways);
+  }
+  note(0, 1, 1);
+  EXPECT_EQ(breaking(), (Nodes{5, 6, 7, 8}));
 }
 
 TEST_F(BreaksTest, OneBadLinkCostsAWorkerOnlyWhereThereIsNoWayRound) {
