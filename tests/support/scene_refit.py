@@ -35,15 +35,14 @@ class Part:
         """The best rank-1 fits of its planted patterns, which do not overlap."""
         if self.island.planted is None:
             return {}
+        if self.island.kind == "drift":  # The more spans of time, the closer.
+            bins = self.cells[3] - self.cells[3].min()
+            spans = {width: bins * width // (bins.max() + 1) for width in (1, 2, 3, 4, 6, 8) if width <= most}
+            return {width: float(self._rank_ones(span).sum()) for width, span in spans.items()}
         patterns = self.island.planted[self.present]
-        if self.island.kind == "pairs":  # Each is one fiber.
-            gains = np.bincount(patterns, self.values**2)
-        else:
-            gains = np.array([self._rank_one(patterns == it) for it in np.flatnonzero(np.bincount(patterns))])
-        options = dict(enumerate(np.cumsum(np.sort(gains)[::-1][:most]).tolist(), 1))
-        if self.island.kind == "drift":
-            options[1] = max(options[1], self._rank_one(patterns >= 0))
-        return options
+        # A fixed pair is one fiber.
+        gains = np.bincount(patterns, self.values**2) if self.island.kind == "pairs" else self._rank_ones(patterns)
+        return dict(enumerate(np.cumsum(np.sort(gains)[::-1][:most]).tolist(), 1))
 
     def refitted(self, factors: str, rank: int, starts: int) -> float:
         labels, index = zip(*(np.unique(mode, return_inverse=True) for mode in self.cells), strict=True)
@@ -66,6 +65,9 @@ class Part:
             )
             total += np.einsum("ir,ir->i", a * b, c * d) @ self.values[first : first + CHUNK]
         return total
+
+    def _rank_ones(self, patterns: np.typing.NDArray[np.int32]) -> Floats:
+        return np.array([self._rank_one(patterns == it) for it in np.flatnonzero(np.bincount(patterns))])
 
     def _rank_one(self, chosen: np.typing.NDArray[np.bool_]) -> float:
         cells, values = self.cells[:, chosen], self.values[chosen]

@@ -223,12 +223,12 @@ class Scene:
         return self._island(shape, cells, bins, np.zeros(cells.shape[1], np.int32))
 
     def _drifting_community(self, size: float) -> Island:
-        """Its clients give way to others, one by one. Each half of its time is a planted pattern."""
+        """Its clients give way to others, one by one."""
         bins = self._some_bins(self._spread(8, self.bins))
         side = math.ceil(math.sqrt(2 * size / len(bins)))
         cells = _block(side, side, 1, len(bins))
         cells[0] += cells[3] * round(side * self._rng.uniform(0.5, 2)) // len(bins)
-        return self._island("drift", cells, bins, cells[3] * 2 // len(bins))
+        return self._island("drift", cells, bins, np.zeros(cells.shape[1], np.int32))
 
     def _crossing_scans(self, size: float) -> Island:
         """A flood, a sweep and a port scan that meet in one cell. Two signed components can hold all three."""
