@@ -93,6 +93,15 @@ TEST_F(HistoryBookTest, AChangeOfRetentionVoidsWhatWasDecidedBefore) {
   EXPECT_EQ(book_.wanted_start(state), 92 * kHour);
 }
 
+TEST_F(HistoryBookTest, OldLogsWaitAgainWhenRetentionIsSetAgain) {
+  apply(NoteBins{1000 * kHour, {{95 * kHour, true}, {1000 * kHour, true}}});
+  apply(Retain{});
+  apply(Retain{2, 10});
+  apply(NoteBins{2000 * kHour});
+  EXPECT_EQ(state.arrivals.bins.at(95 * kHour).arrived_at, 2000 * kHour);
+  EXPECT_EQ(state.arrivals.bins.at(1000 * kHour).arrived_at, 1000 * kHour);
+}
+
 TEST(ArrivalBook, TheUpgradeHasAllBinsCountedAgain) {
   State state;
   state.set_members({{0, "a"}});

@@ -169,6 +169,10 @@ void State::on(const Entry& /*entry*/, const Unpin& unpin) { release(versions.un
 void State::on(const Entry& entry, const Retain& retain) {
   const uint64_t start = history.wanted_start(*this);
   expiry = {};
+  if (roster.protocol() >= kLevel9 && retention.bins == 0 && !arrivals.bins.empty()) {
+    // As after a restore, a wait at a gap begins only now.
+    arrivals.note_restore(seconds_in(std::max(retain.bins, retain.history_bins)));
+  }
   const bool keeps_what_may_drop = retention.change(*this, retain);
   if (keeps_what_may_drop) history.note_longer_retention(entry);
   if (roster.protocol() >= kLevel8) history.keep_start(*this, start);
