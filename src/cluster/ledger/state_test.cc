@@ -402,10 +402,10 @@ TEST_F(StateTest, ASnapshotHoldsWhatVersionsShareOnce) {
   first.edits =
       partition::Placement().edits_to(partition::Placement::even(*state_.work.workers, 1000));
   apply(Advance{first});
-  const size_t one = wire::encode(state_).size();
+  const size_t one = encode_snapshot(state_).size();
   for (int i = 0; i < 100; ++i) publish();
-  EXPECT_LT(wire::encode(state_).size(), 2 * one);
-  EXPECT_EQ(wire::decode<State>(wire::encode(state_)).latest()->placement->size(), 3000);
+  EXPECT_LT(encode_snapshot(state_).size(), 2 * one);
+  EXPECT_EQ(decode_snapshot(encode_snapshot(state_)).latest()->placement->size(), 3000);
 }
 
 TEST_F(StateTest, TheLastVoterCannotLeave) {
