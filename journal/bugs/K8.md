@@ -2,7 +2,7 @@
 
 **Found by:** the measurements of release 0.4.0
 
-**[Still open](#why-it-is-still-open).** Much was fixed by [open sums](../open-sums.md), which replaced most mechanisms on this page, and by [weighing bursts](#two-causes). Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
+**[Nearly mended](#at-any-size).** Much was fixed by [open sums](../open-sums.md), which replaced most mechanisms on this page, and by [weighing bursts](#two-causes). Under a stream, rows of established hosts lagged between full refreshes. On the classic stream, seed 913, 67% were
 within 10% of their least-squares row at the worst of 30 checks, and 99.9% at the median. Nearly all of the others were destinations. The part that
 lasted after a crash is [row_lags_for_good_after_restart](row_lags_for_good_after_restart.md).
 
@@ -234,3 +234,23 @@ A new seed was worse still, and the expiry was only one of three causes. These a
 - The design that was not kept halves the patience, which holds up a fast feed. It is one line: `solve_hosts` does not clear `is_suspect`.
 
 It is still open. Seed 40171 misses 99%, and the standard stream, seed 40172, had 97.1% of its destinations at one check of 15. Above 20M cells only the first change applies.
+
+## At any size
+
+Every rule that stopped at 20M cells now holds at any size, so that limit and two other constants are gone. The one-line design above is in, with a condition: a model stays suspect until the next sweep once its *destinations* have lagged, or its sources twice in one solve.
+A cluster no longer rests the hosts' job while rows lag.
+
+These are the shares of sources and of destinations within 10% at the worst check, and then the flushes' microseconds an entry. Each is one run on a busy machine. The 45M cells are that stream at six times the size, with 20 checks.
+
+| Design | 7131 | 40171 | 6101, at 45M cells | The standard stream, at 40M |
+|---|---|---|---|---|
+| As it was | 99.3%, 99.0%; 2.5 | 99.1%, 98.7%; 3.7 | 93.3%, 96.1%; 0.4 | 99.6%, 99.2%; 0.44 |
+| Suspect after any lag | | 99.6%, 99.1%; 5.2 | 98.1%, 97.9%; 3.7 | 99.7%, 100%; 2.24 |
+| Suspect until three solves find none | 99.0%, 98.2%; 3.0 | 99.2%, 97.4%; 4.3 | 98.2%, 98.5%; 2.3 | 99.8%, 100%; 1.39 |
+| **Suspect after a lag beyond the first pass** | **99.6%, 100%;** 4.9 | **99.6%, 99.1%;** 5.0 | **99.4%, 98.7%;** 3.1 | **99.8%, 100%;** 0.76 |
+
+The first design doubled the cost of the standard stream. There about 1% of the sources lag once between two sweeps, a sample sees it, and ten more solves then found nothing.
+
+**The cost.** On that stream the model's whole work for an entry rose from 1.89 to 2.37 us. A refresh reads all cells twice more, to solve the hosts. At 45M cells of `many-campaigns` the work rose from 2.1 to 6.1 us, part of it for more looks and refreshes.
+
+**What is left.** At 45M cells 1.3% of the destinations were off at one check, all within 2% of their own traffic. `test_hosts_rows_keep_up_with_a_stream` has that as an expected failure. A cluster also still cancels the hosts' job when a flush is overdue, so a feed that outruns a pass over all cells lets rows lag until it slows. We did not measure that.

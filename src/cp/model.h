@@ -103,8 +103,8 @@ struct RowUpkeep {
   double calm = 0;  // The energy that has changed since the open sums were seen to miss much,
   double calm_when_read = 0;  // and that energy when an open bin was last read again.
   bool is_suspect = false;    // Many rows may lag, so the next check solves all from their cells.
-  // Many have lagged since the last sweep. They soon will again, and a sample of the sources misses
-  // lagging destinations, so every check solves all.
+  // Many destinations have lagged since the last sweep. They soon will again, and a sample of the
+  // sources misses that, so the model stays suspect.
   bool has_lagged = false;
 };
 

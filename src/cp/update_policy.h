@@ -45,7 +45,6 @@ struct UpdatePolicy {
   double restless_move = 0.08;
   double least_restless = 0.005;
   // So is a destination from there up to this energy, since one stray cell may move it as much.
-  // Above `cheap_cells` its own cells outweigh such a one, and they are a tenth of all changes.
   double most_frail = 2;
   double least_fill = 0.1;   // An open bin will soon have this share of a time column's norm,
   double leap = 0.25;        // and may have this one.
@@ -125,11 +124,8 @@ struct UpdatePolicy {
   double most_loud_drift = 0.02;
   double least_led = 0.1;  // That is among the components with this share of some host's energy.
   // So that costs follow the changes, a flush reads all cells only if the tensor has changed by
-  // this share since the last time, or by the second if it has no more than so many cells.
-  double solve_after = 0.1;
-  double solve_after_if_cheap = 0.003;
-  double cheap_cells = 2e7;
-  double most_lagging_if_dear = 0.05;  // With no more, one pass for each mode is then enough.
+  // this share since the last time.
+  double solve_after = 0.003;
 };
 
 }  // namespace tidecp::cp

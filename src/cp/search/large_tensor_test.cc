@@ -6,7 +6,6 @@
 #include "cp/search/search.h"
 #include "cp/search_policy.h"
 #include "cp/solve/als.h"
-#include "cp/update_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -574,11 +573,11 @@ TEST(Expiry, OfASmallPartTakesNoSweepAndLeavesRightRows) {
 }
 
 // A core takes two passes, and one more for the slices of a new file. A sweep takes four, since
-// these files have few cells for their ports. A lift takes a sweep and two passes.
+// these files have few cells for their ports. A lift takes a sweep and two passes, and the
+// last solve of the hosts two more.
 TEST(LargeTensor, ARefreshReadsEachFileAFewTimes) {
-  const UpdatePolicy large{.cheap_cells = 0};
   for (const size_t members : {1, 3}) {
-    Replay replay({.settings = {.rank = 3, .update = &large},
+    Replay replay({.settings = {.rank = 3},
                    .values = tensor::Values::kBinary,
                    .members = members,
                    .seals = true});
@@ -588,9 +587,9 @@ TEST(LargeTensor, ARefreshReadsEachFileAFewTimes) {
       return replay.passes_over_files();
     };
     for (uint64_t hour = 0; hour + 1 < kHours; ++hour) replay.load(large_hour(hour));
-    EXPECT_LT(passes_after(large_hour(kHours - 1)), 9.5);
-    EXPECT_LT(passes_after(noise(10'000, kHours - 1, 400'000, 100)), 6.5);
-    EXPECT_LT(passes_after(scan(3'000'000, 23, 50'000)), 12.5);
+    EXPECT_LT(passes_after(large_hour(kHours - 1)), 11.5);
+    EXPECT_LT(passes_after(noise(10'000, kHours - 1, 400'000, 100)), 8.5);
+    EXPECT_LT(passes_after(scan(3'000'000, 23, 50'000)), 14.5);
     EXPECT_NEAR(predicted(replay, {key(3'000'000), key(7), key(23), key(kHours - 1)}), 1, 0.01);
   }
 }

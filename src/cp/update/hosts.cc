@@ -26,11 +26,6 @@ constexpr int kHostModes = 2;
 // A comparison holds five dense copies of its rows, so it takes only so many at a time.
 constexpr size_t kPieceBytes = size_t{4} << 20;
 
-// Whether any flush may read all cells.
-bool is_cheap(Context context, const Model& model) {
-  return model.summary.nonzeros <= context.settings.update->cheap_cells;
-}
-
 // Counts of rows over the team.
 struct Lag {
   double read = 0;     // Those that analysts read,
@@ -170,7 +165,7 @@ void read_mode(Context context, const Layout& layout, const Model& model, int mo
   const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
   const OwnRows own(layout, model, mode);
   const double least = context.settings.update->least_peer * unit;
-  own.read_into(rows, is_cheap(context, model) ? widened(own, least) : least);
+  own.read_into(rows, widened(own, least));
 }
 
 Shards shared_rows(Context context, const Layout& layout, const Model& model) {
@@ -188,8 +183,7 @@ Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Mo
   const auto compare = [&](Matrix& sums, const tensor::Subset* slab) {
     comparison.add(layout.keys(mode), sums, slab, rows.core[mode].get(), least);
   };
-  // The faint rows of mode 1 would take several passes, and seldom become rows that are read.
-  if (mode + 2 >= layout.modes() || (mode > 0 && !is_cheap(context, model) && !owes_rows(model))) {
+  if (mode + 2 >= layout.modes()) {
     Matrix sums;
     layout.mttkrp(rows, mode, sums);
     compare(sums, rows.core[mode].get());
@@ -227,8 +221,8 @@ Settled::Pointer rejudged(Context context, const Layout& layout, const Model& mo
   return Settled::within(model.settled, layout, share_verdicts(layout, std::move(by_size)));
 }
 
-// Solves the rows of the first two modes in turn, until few of them move, and then rejudges. If the
-// rows are owed, it begins with the other modes but time.
+}  // namespace
+
 Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   const UpdatePolicy& policy = *context.settings.update;
   const Layout layout(context, all);
@@ -251,41 +245,28 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     if (pass >= kHostModes && !lag.is_common(context.settings)) break;
     model = std::move(solved);
     if (mode == 0) model.upkeep.read_sources = lag.read;
-    model.upkeep.has_lagged |= lag.is_common(context.settings);
+    model.upkeep.has_lagged |= pass > 0 && lag.is_common(context.settings);
     model.upkeep.is_suspect |=
         (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
-    const double most =
-        is_cheap(context, model) ? policy.most_lagging : policy.most_lagging_if_dear;
-    if (pass + 1 >= kHostModes && lag.lagging <= most * lag.read) break;
+    if (pass + 1 >= kHostModes && !lag.is_common(context.settings)) break;
     read_mode(context, layout, model, mode, rows);
     layout.share(rows, mode);
   }
   model.upkeep.unsolved = 0;
-  // A dear pass needs new evidence.
-  model.upkeep.is_suspect &= is_cheap(context, model);
-  model.upkeep.has_lagged &= is_cheap(context, model);
+  model.upkeep.is_suspect |= model.upkeep.has_lagged;
   model.settled = rejudged(context, layout, model);
   return model;
 }
 
-}  // namespace
-
-Model check_swept_hosts(Context context, Model model, const tensor::Cells& all) {
-  if (is_cheap(context, model)) return solve_hosts(context, std::move(model), all);
-  model.settled = rejudged(context, Layout(context, all), model);
-  return check_hosts(context, std::move(model), all);
-}
-
 bool may_check_hosts(Context context, const Model& model) {
-  const UpdatePolicy& policy = *context.settings.update;
-  const double share = is_cheap(context, model) ? policy.solve_after_if_cheap : policy.solve_after;
+  const double share = context.settings.update->solve_after;
   return !is_doubtful(model.summary) && model.upkeep.unsolved >= share * model.summary.energy;
 }
 
 Model check_hosts(Context context, Model model, const tensor::Cells& all) {
   const UpdatePolicy& policy = *context.settings.update;
   model.upkeep.unchecked = 0;
-  if (!owes_rows(model) && !model.upkeep.is_suspect && !model.upkeep.has_lagged &&
+  if (!owes_rows(model) && !model.upkeep.is_suspect &&
       model.upkeep.loud_drift < policy.most_loud_drift) {
     const uint64_t seed = mix(std::bit_cast<uint64_t>(model.summary.energy));
     const double apart =

@@ -17,9 +17,10 @@ namespace tidecp::cp {
 // and flushes have noted in `model.upkeep`.
 Model check_hosts(Context context, Model model, const tensor::Cells& all);
 
-// The same after a full refresh, and it judges the sizes of all rows anew. A sweep leaves out the
-// faint sources, which add up in a weak destination's row, and no sample of sources shows that.
-Model check_swept_hosts(Context context, Model model, const tensor::Cells& all);
+// Solves the rows of the first two modes in turn until few of them move, and judges the sizes of
+// all rows anew. If the rows are owed, it begins with the other modes but time. A full refresh
+// needs this too: its sweep leaves out the faint sources, which add up in a weak destination's row.
+Model solve_hosts(Context context, Model model, const tensor::Cells& all);
 
 // Local. Whether the changes since all cells were last read have paid for reading them again.
 bool may_check_hosts(Context context, const Model& model);

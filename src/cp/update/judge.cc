@@ -9,20 +9,11 @@ namespace tidecp::cp {
 
 using Eigen::ArrayXd;
 
-namespace {
-
-// The energy up to which the mode's rows are frail, in that of a typical cell.
-double most_frail(const UpdatePolicy& policy, const Summary& summary, int mode) {
-  return mode == 1 && summary.nonzeros <= policy.cheap_cells ? policy.most_frail : 0;
-}
-
-}  // namespace
-
 Verdicts judge_by_size(const UpdatePolicy& policy, const Summary& summary, const OwnRows& own,
                        int mode) {
   const double unit = unit_energy(summary.energy, summary.nonzeros);
   const double cell = mean_energy(summary);
-  const double frail = most_frail(policy, summary, mode);
+  const double frail = mode == 1 ? policy.most_frail : 0;
   Verdicts verdicts(own.keys().size());
   for_each_row(verdicts.size(), [&](size_t place) {
     const double energy = own.energy(place);
@@ -71,7 +62,7 @@ Judge::Judge(const UpdatePolicy& policy, const StepInput& input, std::span<const
              double period)
     : policy_(policy),
       unit_(unit_energy(input.model.summary.energy, input.model.summary.nonzeros)),
-      most_frail_(size_of(most_frail(policy, input.model.summary, input.mode))) {
+      most_frail_(size_of(input.mode == 1 ? policy.most_frail : 0)) {
   const Small normal = hadamard(input.cache.grams(), input.mode);
   const ArrayXd inverse = cp::inverse_norms(normal);
   const ArrayXd time_norms = input.cache.grams().back().diagonal().cwiseAbs().cwiseSqrt();

@@ -264,7 +264,7 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
                   .read_sources = frozen.upkeep.read_sources,
                   .calm = frozen.upkeep.calm,
                   .calm_when_read = frozen.upkeep.calm_when_read};
-  swept = check_swept_hosts(context, std::move(swept), all);
+  swept = solve_hosts(context, std::move(swept), all);
   const Model summed = flush_round(context, swept, none, reading,
                                    {most_waiting(*context.settings.update, swept), 1, 0});
   swept.open = summed.open;

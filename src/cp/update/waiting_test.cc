@@ -189,8 +189,8 @@ void spoil_sources(Replay& replay) {
   ASSERT_LT(replay.row_accuracy(0).right, 10);
 }
 
-TEST_P(WaitingTest, WhereThatIsDearAllCellsAreReadOnlyOnceEnoughHaveChanged) {
-  const UpdatePolicy policy{.solve_after = 0.025, .cheap_cells = 0};
+TEST_P(WaitingTest, AllCellsAreReadOnlyOnceEnoughHaveChanged) {
+  const UpdatePolicy policy{.solve_after = 0.025};
   Replay replay = grown(GetParam(), {.update = &policy});
   const double before = replay.summary().energy;
   spoil_sources(replay);
@@ -202,7 +202,7 @@ TEST_P(WaitingTest, WhereThatIsDearAllCellsAreReadOnlyOnceEnoughHaveChanged) {
 }
 
 TEST(Waiting, NoFlushIsDueJustAfterOneThoughTheHostsCannotBeChecked) {
-  const UpdatePolicy policy{.solve_after = 1, .cheap_cells = 0};
+  const UpdatePolicy policy{.solve_after = 1};
   Replay replay = grown(1, {.update = &policy});
   for (uint64_t part = 0; part < kParts; ++part) {
     replay.round(service(kHours + 1, part));
@@ -798,7 +798,7 @@ TEST(Waiting, ANewTeamForgetsWhatWaitedAndCallsForALookAndTheFitStaysRight) {
 
 // The changes give a client, a silent server and a silent port other rows.
 TEST_P(WaitingTest, WhatANewTeamForgotReachesTheRowsAtItsFirstFlushWithAllCells) {
-  const UpdatePolicy policy{.cheap_cells = 0};
+  const UpdatePolicy policy{.solve_after = 0.1};
   Replay replay = grown(GetParam(), {.update = &policy}, second_service());
   tensor::Entries strays = service(kHours, 1);
   for (uint64_t src = 10'000; src < 10'030; ++src)

@@ -15,7 +15,7 @@ constexpr double kPressing = 2.1;
 
 constexpr int kMostRoundsAtJoin = 2;
 
-// The hosts rest so many times as long as their last job took.
+// The hosts rest so many times as long as their last job took, unless it found rows that lag.
 constexpr int kHostsRest = 8;
 
 }  // namespace
@@ -116,7 +116,8 @@ void Flushes::finish_hosts() {
     spdlog::debug("a check of the hosts {} after {:.3f} s", solved ? "ended" : "was cancelled",
                   to_seconds(took));
   }
-  next_hosts_ = worker_.env().now() + kHostsRest * took;
+  const bool lags = solved && solved->upkeep.is_suspect;
+  next_hosts_ = worker_.env().now() + (lags ? 0 : kHostsRest) * took;
   if (are_hosts_of_job_) with_hosts_ = std::move(solved);
 }
 
