@@ -1,6 +1,6 @@
 # shared_services_hide_better_optima
 
-**Found by:** [the count of the 2%](../the-two-percent-in-0.8.0.md#after-the-fixes) after [recruits](../recruits.md). It is open.
+**Found by:** [the count of the 2%](../the-two-percent-in-0.8.0.md#after-the-fixes) after [recruits](../recruits.md). It was mended after 0.8.0.
 
 **How it showed:** the `holed` scene of `creeping_fit` at rank 32, with 2 to 3 million cells and two kills. One judged version of each run missed.
 
@@ -28,6 +28,6 @@ So it is no fix, and was not kept. What it would cost real logs, which are crowd
 
 The bug is older than recruits: a build from before them had 0.9775 in the nonnegative run.
 
-**Test:** `test_shared_services_hide_no_better_optimum` is expected to fail, with `--issues-at-scale`. `./dev bench creeping_fit --scenes holed --seeds 774012 --factors nonnegative --ahead 2` plays the scene. In one run 2 of its 7 judged versions missed, with **0.9722** at worst.
+**Fix:** a crowded model owes its growth until a search with all twins has run, and a look no longer lowers its bound by what a few contests gain. See [what a core may clear](../what-a-core-may-clear.md). The miss depends on timing, and showed in about six clusters of ten. Three clusters in a row now kept the promise in all 36 versions, and the last one's worst had 0.988. That margin is thin.
 
-**The miss depends on timing.** It did not show in the test's first run, nor in one more run of that command, whose worst was 0.9809. So a pass of that test proves no fix.
+**Test:** `CrowdedModel.OwesAnAllowanceForTwoPercentOfGrowth` in `src/cp/search/coarse_core_test.cc`.

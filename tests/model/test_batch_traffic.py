@@ -14,12 +14,25 @@ from support.trial import StartCluster, batches_of, deliver, tidecp
 # span tiles, and to survey those anew would take over one.
 MOST_BYTES = 500_000
 # What a pause sets off has begun by then. On a slow machine less has, which fails nothing.
-WATCHED_SECONDS = 6
+SHORT_PAUSE_SECONDS = 6
+# After a few rows, the search for patterns waits for a pause of 45 s.
+LONG_PAUSE_SECONDS = 52
+OPEN_HOURS_ARE_SEARCHED_WHOLE = pytest.mark.xfail(
+    reason="a search for patterns sends bytes that follow the open hours", raises=AssertionError, strict=True
+)
 
 
-@pytest.mark.parametrize(("nodes", "stored"), [(3, 2_500_000), (8, 250_000), (8, 2_500_000)])
+@pytest.mark.parametrize(
+    ("nodes", "stored", "watched_seconds"),
+    [
+        (3, 2_500_000, SHORT_PAUSE_SECONDS),
+        (8, 250_000, SHORT_PAUSE_SECONDS),
+        (8, 2_500_000, SHORT_PAUSE_SECONDS),
+        pytest.param(8, 2_500_000, LONG_PAUSE_SECONDS, marks=OPEN_HOURS_ARE_SEARCHED_WHOLE),
+    ],
+)
 def test_a_small_batch_costs_few_bytes_with_all_that_follows_it(
-    start_cluster: StartCluster, nodes: int, stored: int
+    start_cluster: StartCluster, nodes: int, stored: int, watched_seconds: int
 ) -> None:
     cluster = start_cluster(nodes)
     client = Client(cluster.urls, cluster.transport)
@@ -37,16 +50,17 @@ def test_a_small_batch_costs_few_bytes_with_all_that_follows_it(
         reply = cluster.transport.get(f"{cluster.urls[0]}/v1/versions/latest/findings?limit=1")
         return reply.status == 200 and reply.json()["surveyed_batches"] == reply.json()["batches"]
 
-    def is_cheap() -> bool:
+    def is_cheap(seconds: int = SHORT_PAUSE_SECONDS) -> bool:
         before = all_bytes_sent()
         seq, body = next(batches)
         version: int = deliver(client, ("small", seq), body).reply["version"]
         eventually("its version", lambda: (client.read(client.good_node())[0].version or 0) >= version)
         eventually("its survey", is_surveyed)
-        time.sleep(WATCHED_SECONDS)
+        time.sleep(seconds)
         sent = all_bytes_sent() - before
         print(f"batch {seq} cost {sent:.0f} bytes")
         return sent < MOST_BYTES
 
     # The first batches may overlap the work that the load has paid for.
     eventually("two cheap batches in a row", lambda: is_cheap() and is_cheap())
+    assert watched_seconds == SHORT_PAUSE_SECONDS or is_cheap(watched_seconds)

@@ -123,12 +123,14 @@ TEST_F(CoarseCheck, ALookClearsNothingAndCallsForARefresh) {
   const Model model = checked_after(busy_service(kHours, kHours + 1), kSearchPolicy);
   EXPECT_EQ(need(model.summary), Need::kRefreshNow);
   EXPECT_EQ(model.watch->refresh, Urgency::kPressing);
+  EXPECT_EQ(model.watch->figures.looked.changed, member_.model.watch->figures.looked.changed);
 }
 
 TEST_F(CoarseCheck, AProbeOwesWhatItsCoreMayHaveMissed) {
   member_.model.summary.accounts.sweep_after *= 100;  // So that only the probe decides.
-  Entries changes = busy_service(kHours, kHours + 4);
-  for (uint64_t number = 0; number + 1 < kRank; ++number) changes.append(pattern(number, kHours));
+  Entries changes(4);
+  for (uint64_t number = 0; number + 1 < kRank; ++number)
+    changes.append(pattern(3 * number + 2, kHours));
   const SearchPolicy tiny_cores{.core = {.least_work = 100}};
   EXPECT_EQ(need(checked_after(changes, tiny_cores).summary), Need::kRefreshNow);
 }
@@ -159,6 +161,18 @@ TEST(CoarseCores, HoldNoPairOfLightHostsThatOutweighsTheGrain) {
   for (const auto& run : cells.runs())
     run->for_each([&](const tensor::Piece& it) { pairs[it.cell[0]] += it.after * it.after; });
   for (const auto& [source, energy] : pairs) EXPECT_LT(energy, core.grain());
+}
+
+// Hardly any of the pairs is kept, so the port's slice lacks most of its energy.
+TEST(CoarseCores, ACommunityDoesNotMakeUpForLightPairsOnItsPort) {
+  Entries flows(4);
+  for (uint64_t i = 0; i < 200'000; ++i) flows.append({key(i), key(i), key(443), key(0)}, 1);
+  for (uint64_t i = 0; i < 40'000; ++i)
+    flows.append({key(300'000 + i % 200), key(300'000 + i / 200), key(443), key(0)}, 1);
+  SoloTeam team;
+  const CoreTensor core(team, 4, tensor::Cells::of(flows, tensor::Values::kBinary),
+                        {.work = 1e6, .label_work = 8, .mode_labels = 500}, 1);
+  EXPECT_NEAR(core.cells().energy() / 40'000, 1, 0.4);
 }
 
 // The components of one service with holes all share its hosts.

@@ -16,6 +16,7 @@ using tensor::Matrix;
 constexpr int kRakingSteps = 3;
 constexpr int kCalibrationSteps = 12;
 constexpr float kMostAdjustment = 4;  // Of a label's weight.
+constexpr float kSureErrors = 3;      // Standard errors of a slice, whose variance is a grain each.
 constexpr float kLeastLight = 1.5;    // The weight from which a label counts as light.
 
 // Each cell once, in a few runs that share no source. Much work on cells gives a thread to each
@@ -124,6 +125,9 @@ void CoreTensor::rake() {
     const Eigen::ArrayXf slices = sums_of([](auto /*places*/, float energy) { return energy; });
     std::vector<float> lacking(drawn.size());  // Each slice's, as a share of what it has.
     for (size_t i = 0; i < drawn.size(); ++i) {
+      // A slice that lacks more than chance allows has cells which are light in two modes, and left
+      // out. The patterns beside those must not make up for them.
+      if (wanted[i] - slices[i] > kSureErrors * std::sqrt(wanted[i])) wanted[i] = HUGE_VALF;
       if (std::isfinite(wanted[i]) && slices[i] > 0)
         lacking[i] = std::clamp(wanted[i] / slices[i], 0.5F, 2.0F) - 1;
     }

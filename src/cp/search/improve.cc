@@ -44,7 +44,7 @@ Improved left_out(Search& search) {
 struct Verdict {
   double lead = 0;
   bool is_worth_lifting = false;
-  bool is_preferred = false;  // It need not fit better.
+  Searched searched;
   Improved left_out;
 };
 
@@ -95,6 +95,7 @@ class Improver {
   Improved search_cores(Effort effort) {
     double gained = effort.swept;  // By the model's last sweep.
     const EffortPolicy& upsetting = search_policy_.effort;
+    const bool is_load = effort.growth >= upsetting.growth_of_a_load;
     Verdict verdict;
     std::optional<double> unlisted;
     double grain = 0;        // The last core's,
@@ -127,8 +128,8 @@ class Improver {
 
       const std::vector<double>& rivals = verdict.left_out.rivals;
       const double sudden = std::min(effort.sudden - allowance(), rivals.empty() ? 0 : rivals[0]);
-      // A gain that was doubted has bought no random starts, unless the growth has.
-      const bool is_confirmed = effort.doubts_gains && effort.growth < upsetting.growth_of_a_load &&
+      // A gain that was doubted has bought no random starts, unless something else has.
+      const bool is_confirmed = effort.doubts_gains && !verdict.searched.was_upset &&
                                 gain > upsetting.large_gain * allowance();
       const double error = !effort.doubts_gains ? std::abs(verdict.lead - gain)
                            : is_confirmed       ? gain
@@ -144,7 +145,9 @@ class Improver {
     found.unlisted = unlisted;
     const bool has_misled = grain > 0 && uncollected > policy_.worth_another * allowance();
     if (team_.agree(has_misled || is_coarse(grain))) {
-      OpenContests contests = hold_open_contests(als_, model_, ++seed_);
+      // A false lead may have displaced any real find of the core's own search.
+      const int parties = is_load || uncollected > allowance() ? upsetting.scouts.if_upset : 1;
+      OpenContests contests = hold_open_contests(als_, model_, team_.agree(parties), ++seed_);
       gained = contests.last_sweep.value_or(gained);
       found.rivals = std::move(contests.rivals);
       const double weakest = prices(model_.grams).front();
@@ -171,11 +174,11 @@ class Improver {
     Search search(als, base, seed_, core.weights());
     const double least = std::min(policy_.worth_lifting * search.allowance(),
                                   (kClearLead - 1) * search.weakest() + core.grain());
-    Verdict verdict{.is_preferred = run_plan(search, effort, seed_, [this] { show_life(); }),
+    Verdict verdict{.searched = run_plan(search, effort, seed_, [this] { show_life(); }),
                     .left_out = left_out(search)};
     found = std::move(search.best());
     verdict.lead = als.cost(base) - als.cost(found);
-    verdict.is_worth_lifting = verdict.is_preferred || verdict.lead > least;
+    verdict.is_worth_lifting = verdict.searched.is_preferred || verdict.lead > least;
     return verdict;
   }
 
@@ -190,7 +193,7 @@ class Improver {
     if (team_.agree(verdict.lead > allowance())) challenger.faint = {};
     const double last = als_.sweep_every_label(challenger).of_others;
     const double gain = als_.cost(model_) - als_.cost(challenger);
-    if (!team_.agree(gain > (verdict.is_preferred ? -kClearWin * allowance() : 0))) {
+    if (!team_.agree(gain > (verdict.searched.is_preferred ? -kClearWin * allowance() : 0))) {
       als_.layout().share(model_.rows);
       return 0;
     }

@@ -39,9 +39,9 @@ class Contests {
   Contests(const Als& als, Factors& model, uint64_t seed)
       : als_(als), model_(model), seed_(mix(seed)) {}
 
-  OpenContests run() {
+  OpenContests run(int idle_parties) {
     // Narrow parties make up for their width by their number.
-    for (size_t idle = 0; idle < full_party_;) {
+    for (size_t idle = 0; idle < idle_parties * full_party_;) {
       const size_t scouts = team_.agree(affordable_scouts());
       idle = hold(Party(scouts)) ? 0 : idle + scouts;
     }
@@ -145,8 +145,10 @@ class Contests {
         scouts.finds.push_back({s, worth[rank_ + s]});
     }
     std::ranges::stable_sort(scouts.finds, std::greater(), &Scouts::Find::energy);
-    const auto found =
-        fold(grams, scouts, allowance(), Widths::up_to(kLargestFold, als_.settings()));
+    // A fold must lead by much, since it is hard to read. But one party shows only a part of what
+    // folds would gain, so that bar is as much lower as the one for another party is.
+    const auto found = fold(grams, scouts, policy_.worth_lifting * allowance(),
+                            Widths::up_to(kLargestFold, als_.settings()));
     if (!found) return {};
     PerMode mix;
     for (const Small& choice : scouts.choice(scouts.finds.size())) {
@@ -202,8 +204,8 @@ class Contests {
 
 }  // namespace
 
-OpenContests hold_open_contests(const Als& als, Factors& model, uint64_t seed) {
-  return Contests(als, model, seed).run();
+OpenContests hold_open_contests(const Als& als, Factors& model, int idle_parties, uint64_t seed) {
+  return Contests(als, model, seed).run(idle_parties);
 }
 
 }  // namespace tidecp::cp

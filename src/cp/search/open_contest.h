@@ -13,8 +13,8 @@ struct OpenContests {
   std::vector<double> rivals;        // The energies of the last scouts that lost, descending.
 };
 
-// Holds contests until the scouts find nothing that matters. `model` is swept, before and
-// afterwards. Collective.
-OpenContests hold_open_contests(const Als& als, Factors& model, uint64_t seed);
+// Holds contests until so many parties in a row have found nothing that matters. `model` is swept,
+// before and afterwards. Collective.
+OpenContests hold_open_contests(const Als& als, Factors& model, int idle_parties, uint64_t seed);
 
 }  // namespace tidecp::cp

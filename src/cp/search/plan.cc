@@ -90,11 +90,12 @@ class Plan {
   Plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause)
       : search_(search), effort_(effort), seed_(mix(seed)), pause_(pause) {}
 
-  bool run() {
+  Searched run() {
     note("scouts", search_.grow(parties()));
     const bool unfolded = is_signed() && !is_crowded(grams()) && search_.unfold();
     if (unfolded) note("unfolding", 0);
     if (fit() < kPromisedRatio) fold();
+    const bool was_upset = is_upset();
     if (fit() < kPromisedRatio) leave_optimum();
     if (const int free = std::min<double>(effort_.sweeps / 3, policy_.long_run); free >= 2)
       als_.accelerate(search_.best(), free, policy_.settled);
@@ -102,7 +103,7 @@ class Plan {
     int faint = 0;
     while (faint < policy_.most_wins && search_.try_faint()) ++faint;
     note("settling", 0);
-    return unfolded || faint > 0;
+    return {unfolded || faint > 0, was_upset};
   }
 
  private:
@@ -277,7 +278,7 @@ Effort effort_for(Settings settings, const Summary& summary, double pieces) {
           .small = sweeps >= policy.small_sweeps};
 }
 
-bool run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause) {
+Searched run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause) {
   return Plan(search, effort, seed, pause).run();
 }
 

@@ -25,9 +25,13 @@ struct Effort {
 // `pieces` are those of the whole team's cells.
 Effort effort_for(Settings settings, const Summary& summary, double pieces);
 
-// Returns whether the best model has changed for another reason than its fit.
+struct Searched {
+  bool is_preferred = false;  // The best model has changed for another reason than its fit.
+  bool was_upset = false;     // It has had as many tries as after a load.
+};
+
 // Between moves it calls `pause`, on this thread, which may end it by an exception.
-bool run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause);
+Searched run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRef<void()> pause);
 
 // Whether ALS may go on gaining for long, as it does where components cancel, and on raw counts.
 bool creeps(const Als& als, const Factors& model);
