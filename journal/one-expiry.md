@@ -4,7 +4,7 @@
 
 Four scripts lost acknowledged rows on 0.8.0, and two kept hours that were due. Each decision had seen a part of the facts: the window without the history, the applied cells without the admitted ones, or another cluster's flags. The tests of [the two clocks](two-clocks.md) were scripted, and tidy.
 
-So there is now an independent judge: `TimelyExpiry.NoBinGoesEarlyAndNoneStays`. It draws old logs with busy stretches, heartbeats and silences, repeats and shuffles their batches, restarts nodes, and moves every third seed to another cluster through a backup. It knows only the manual's rule, the acknowledgements and a query by hour. **The code of 0.8.0 failed 20 of its 40 seeds.** All 40 pass now.
+So there is now an independent judge: `TimelyExpiry.NoBinGoesEarlyAndNoneStays`. It draws old logs with busy stretches, heartbeats and silences, repeats and shuffles their batches, restarts nodes, and moves every third seed to another cluster through a backup. It knows only the manual's rule, the acknowledgements and a query by hour. **The code of 0.8.0 failed 20 of its 40 seeds.** All 40 pass now, and so did 500 more.
 
 ## One account
 

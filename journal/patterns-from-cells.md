@@ -53,3 +53,14 @@ I expected the recount to be cheap, since it selects sources. But the sources of
 The fall to 242 I first blamed on the lower bar. Turning that off changed nothing. The cause was the late reading of hours that were nearly a day old: a full memory had forgotten some of their fibres, which then looked like late bursts. Such a reading is now dropped if it finds more new fibres than the hour has gained cells.
 
 A late reading must also come before the memories are resized, since a memory that is rebuilt from the cells knows the late rows already. One test lost 13 of 20 ports to that.
+
+On real nodes, once each:
+
+| | 0.8.0 | Now |
+|---|---|---|
+| `patterns_accuracy`, seeds 8811 to 8813 at `--rate 200k`: attacks among the first 1,000 | 242 of 252 | 241 |
+| Those with no rule | 55 of 60 | 55 |
+| Distinct attacks among the first 20 | 16.7 | 17.0 |
+| `hunt` with 3M entries on three nodes: patterns with no sampled mode whose hours or flows differ from a query's | 378 of 569 | 0 of 557 |
+
+The property also held on 200 seeds. A cluster of 0.8.0 that two strays had left with no pattern had its sweep back after a rolling upgrade.
