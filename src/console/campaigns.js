@@ -108,7 +108,7 @@ export function campaignPage(refresh, id) {
       ids.length > findings.length && `These are ${count(findings.length)} of its ${count(ids.length)} findings.`,
     ];
     return {
-      body: [leftOut(model), notes.filter(Boolean).map(caveat), findingsTable(findings, cluster)],
+      body: [notes.filter(Boolean).map(caveat), findingsTable(findings, cluster)],
       below: components.map((it) => el("div", { class: "columns" }, ["src", "dst", "port"].map((mode) => plot(it, mode)))),
     };
   });

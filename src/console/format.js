@@ -63,8 +63,10 @@ export const knownHosts = new Map();
 export function hostParts(host) {
   const { name, site, tags = [], organisation, country } = knownHosts.get(host) ?? {};
   const text = name ?? organisation ?? (host.includes("@") ? null : site);
-  const title = [site && `Site ${site}`, organisation, country].filter(Boolean).join(", ");
+  const title = [name, site && `Site ${site}`, organisation, country].filter(Boolean).join(", ");
   const tagged = tags.slice(0, MOST_TAGS).map((it) => el("span", { class: "tag" }, ` ${it}`));
+  const others = tags.slice(MOST_TAGS);
+  if (others.length) tagged.push(el("span", { class: "tag", title: others.join(", ") }, ` +${others.length}`));
   return text ? [el("span", { class: "name", title }, ` ${text}`), ...tagged] : tagged;
 }
 

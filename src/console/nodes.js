@@ -3,10 +3,21 @@ import { card, el, empty, figures, show, table } from "./dom.js";
 import { badge, bytes, count, time } from "./format.js";
 import { meter } from "./plots.js";
 
-function balance(nodes, field) {
-  const loads = nodes.filter((node) => node.up).map((node) => node[field]);
+function balance(loads) {
   const total = loads.reduce((sum, load) => sum + load, 0);
   return total ? ((Math.max(...loads) * loads.length) / total).toFixed(2) : "–";
+}
+
+// Each node counts from its own start, so only what they gain in the same time can be compared.
+// The function that this returns gives those gains, since its first call or the last restart.
+function arrivalMeter() {
+  let [first, last] = [[], []];
+  return (nodes) => {
+    const goesOn = (node, i) => node.id === last[i].id && node.entries_applied >= last[i].entries_applied;
+    if (nodes.length !== last.length || !nodes.every(goesOn)) first = nodes;
+    last = nodes;
+    return nodes.map((node, i) => node.entries_applied - first[i].entries_applied);
+  };
 }
 
 const MOST_SENSORS = 500;
@@ -31,8 +42,10 @@ async function sensorsCard() {
 
 export function nodesPage() {
   const [machines, feed] = [el("div"), el("div")];
+  const arrivals = arrivalMeter();
 
   async function update(version, { nodes, leader }) {
+    const up = nodes.filter((node) => node.up);
     const most = Math.max(...nodes.map((node) => node.nonzeros));
     const row = (node) => [
       node.id,
@@ -45,13 +58,13 @@ export function nodesPage() {
       bytes(node.disk_bytes),
       bytes(node.peer_bytes_sent),
     ];
-    const titles = ["Id", "URL", "State", "Nonzeros", ">Tiles", ">Entries", ">Memory", ">Disk"];
+    const titles = ["Id", "URL", "State", "Nonzeros", ">Tiles", ">Entries since its start", ">Memory", ">Disk"];
     show(
       machines,
       figures([
-        ["Nodes up", `${nodes.filter((node) => node.up).length} of ${nodes.length}`],
-        ["Stored cells, max / mean", balance(nodes, "nonzeros")],
-        ["Arriving entries, max / mean", balance(nodes, "entries_applied")],
+        ["Nodes up", `${up.length} of ${nodes.length}`],
+        ["Stored cells, max / mean", balance(up.map((node) => node.nonzeros))],
+        ["Arriving entries, max / mean", balance(arrivals(up))],
         ["Memory", bytes(nodes.reduce((sum, node) => sum + node.memory_bytes, 0))],
       ]),
       card(

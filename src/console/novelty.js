@@ -24,15 +24,18 @@ const rangeOf = (mode, range) => (mode === "port" ? range.join("-") : networkOf(
 const labelsOf = (pattern, mode) => pattern.top[mode].map((it) => it.label);
 
 // A mode that may have only a sample of its labels is given by its range, which may have strangers.
+// If that is no network, the sample stands for it.
 function cellsLink(pattern, periodSeconds) {
   const fields = { from: pattern.first_seen, to: pattern.last_seen + periodSeconds };
   const isSampled = (total, { length }) => (total === null ? length > 1 : total > length);
   const sampled = MODES.filter((mode) => isSampled(pattern.counts[mode], pattern.top[mode]));
+  const ranges = Object.fromEntries(sampled.map((mode) => [mode, rangeOf(mode, pattern.ranges[mode])]));
   for (const mode of MODES) {
-    const chosen = sampled.includes(mode) ? rangeOf(mode, pattern.ranges[mode]) : labelsOf(pattern, mode);
-    if (chosen?.length) fields[mode] = chosen;
+    const chosen = ranges[mode] ?? labelsOf(pattern, mode);
+    if (chosen.length) fields[mode] = chosen;
   }
-  return queryLink(sampled.length ? "Cells in its ranges" : "Cells", fields);
+  const text = sampled.some((mode) => !ranges[mode]) ? "Cells of some of its hosts" : sampled.length ? "Cells in its ranges" : "Cells";
+  return queryLink(text, fields);
 }
 
 function patternsTable({ patterns, period_seconds: periodSeconds }) {
@@ -59,13 +62,7 @@ function patternsTable({ patterns, period_seconds: periodSeconds }) {
   return whole;
 }
 
-// A node of an earlier release has none.
-function readPatterns(version, filter, limit) {
-  return readJson(version, "patterns", { ...filter, limit, top: MOST_LABELS }).catch((error) => {
-    if (error.status !== 404) throw error;
-    return { patterns: [], total: 0 };
-  });
-}
+const readPatterns = (version, filter, limit) => readJson(version, "patterns", { ...filter, limit, top: MOST_LABELS });
 
 // For a host's page. It is false if the host has none.
 export async function patternsCard(version, filter) {

@@ -82,11 +82,12 @@ export function queryCard(title, refresh, queryAt, { limit = PAGE_ROWS, link } =
     const notes = [`Rows ${count(first + 1)} to ${count(first + shown)} of ${total === null ? "too many to count" : count(total)}${spanOf(reply, cluster)}.`];
     if (firstVersion !== reply.version) notes.push(`The first page was of version ${count(firstVersion)}, so rows may have moved.`);
     if (hours?.next) notes.push(`The chart has only the first ${count(MOST_ROWS)} bins.`);
-    if (hours?.rows.length > 1 && hours.rows.some((it) => it.unsure > 0)) notes.push("The chart leaves out unsure rows.");
-    if (hours && hours.version !== reply.version) notes.push(`The chart is of version ${count(hours.version)}.`);
     const points = hours?.rows.map((it) => ({ label: it.hour, value: it.count })) ?? [];
+    const hasChart = points.length > 1 && points.some((it) => it.value !== 0);
+    if (hasChart && hours.rows.some((it) => it.unsure > 0)) notes.push("The chart leaves out unsure rows.");
+    if (hours && hours.version !== reply.version) notes.push(`The chart is of version ${count(hours.version)}.`);
     const found = [
-      points.length > 1 && timePlot(points, cluster.bin_seconds, brief),
+      hasChart && timePlot(points, cluster.bin_seconds, brief),
       table(titles, rows.map(row)),
       el("div", { class: "toolbar faint" }, notes.join(" ")),
     ];
