@@ -246,6 +246,12 @@ def with_attacks(cells: Cells, kind: str, scan: list[Fibre], aimed: list[Fibre])
     return scan + [it for it in fresh if heavy[it] >= own.hours[0]]
 
 
+def usual_fibres(cells: Cells, scan: list[Fibre]) -> list[Fibre]:
+    """The others may also be a beacon's."""
+    own = figures(cells, scan)
+    return [it for it in scan if sum(cells[it].values()) <= 4 * max(own.flows / len(own.dst) / len(own.port), 1)]
+
+
 def is_share(cells: Cells, part: list[Fibre]) -> bool:
     is_poll = figures(cells, part).flows >= 4 * sum(len(cells[it]) for it in part)
     return fresh_share(cells, part) >= 0.8 or ((is_scanlike(cells, part) or is_even(cells, part)) and not is_poll)
@@ -415,6 +421,7 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
 
     scanned = set[Fibre]().union(*found.values())
     found = {subject: with_attacks(cells, subject[0], scan, aimed[subject]) for subject, scan in found.items()}
+    scanned &= set[Fibre]().union(*(usual_fibres(cells, scan) for scan in found.values()))
     steady = callers(cells, fibres, lambda it: not is_good(it[1]))
     steady = {it: own for it, own in steady.items() if not is_good(it[1]) and (len(own) > 1 or it not in scanned)}
     for fan in grouped(list(steady), lambda it: (it[0], it[2], site_seen(it))):

@@ -18,6 +18,7 @@ struct Policy {
   double quiet_source_share = 0.1;  // Of the source's fibres, that go to the victim.
   uint64_t first_reply_port = 32768;
   double most_reply_share = 0.95;
+  double weight_of_replies = 0.05;  // For the odds of a scan that may be a server's replies.
   // A port is in ordinary use if it has this many times the flows of the narrowest scan that could
   // be made of the host's busiest ports.
   double used_port_ratio = 8;
@@ -117,13 +118,15 @@ struct Policy {
   uint64_t most_sure_callers = 1024;         // A crowded destination with more is a service.
   uint64_t steady_targets_of_sweep = 8;      // Of one source, on one host or a monitoring port.
   uint64_t steady_targets_of_resolver = 16;  // On the ports of DNS and NTP.
+  double flows_beside_probes = 4;  // With over so many times a probe's, a caller is not a scan's.
 
   // A moving beacon.
   size_t bins_of_address = 4;
   double flows_of_address = 8;  // Either will do.
   uint64_t most_fibres_of_address = 4;
   size_t bins_of_own_timer = 8;
-  size_t most_candidate_addresses = 24;
+  size_t most_candidate_addresses = 24;  // In one search.
+  double least_ceiling = 2;              // Of a cell's flows, in the further searches among more.
   size_t most_addresses = 12;
   size_t moving_bins = 6;
   double moving_bits = 8;

@@ -35,6 +35,7 @@ class Reach {
   explicit Reach(const Finding& scan)
       : kind_(scan.kind),
         phase_(phase_of(scan)),
+        usual_flows_(std::max(scan.flows / scan.destinations / scan.ports, 1.0)),
         hosts_(Networks::of(scan.detail.hosts.ranges(), scan.dst)),
         ports_(Networks::of(scan.detail.ports.ranges(), scan.port)) {
     const Bytes& encoded = scan.detail.targets;
@@ -44,6 +45,9 @@ class Reach {
   bool has(const Beacon& beacon, const Caller& caller) const {
     // A beacon must not vanish into a finding that has a low score.
     if (phase_ == Phase::kOrdinary) return false;
+    // Nor into one whose other fibres are far slighter, as a worm's probes are beside its
+    // controller.
+    if (caller.flows > kPolicy.flows_beside_probes * usual_flows_) return false;
     if (phase_ == Phase::kHeld && !hosts_.contains(beacon.destination)) return false;
     if (kind_ == Kind::kPortScan) {
       return targets_ ? targets_->has_fibre_to(beacon.destination, caller.flows)
@@ -57,6 +61,7 @@ class Reach {
  private:
   Kind kind_;
   Phase phase_;
+  double usual_flows_;  // Of its fibres.
   std::optional<Targets> targets_;
   Networks hosts_;  // Without those, any of these hosts
   Networks ports_;  // stands for all of these ports.

@@ -129,10 +129,10 @@ TEST(Lookalikes, APortScanKeepsThePortsThatItRepeats) {
 
 TEST(Lookalikes, OnlyAFibreThatAScanCountsIsNoBeacon) {
   Traffic traffic;
-  sweep(traffic, kBlock + 7, 1, 443, 8, 6);
-  sweep(traffic, kBlock + 8, 1, 445, 8, 6);
-  sweep(traffic, kBlock, 100, 445);
-  sweep(traffic, kBlock + 1024, 100, 443);
+  sweep(traffic, kBlock + 7, 1, 443, 5, 6);
+  sweep(traffic, kBlock + 8, 1, 445, 5, 6);
+  sweep(traffic, kBlock + 9, 100, 445, 2, 8);
+  sweep(traffic, kBlock + 1024, 100, 443, 2, 8);
   const tensor::CellStore store = traffic.store();
   SoloTeam team;
   const Surveyed full = full_survey(team, store);
