@@ -83,6 +83,17 @@ def is_no_client(bins: dict[int, int], near: int, is_unbroken: bool) -> bool:
     return all(bins[it] >= least for it in sorted(bins)[1:-1]) and (1 - chance) ** near <= 2**-10
 
 
+def is_exact(bins: dict[int, int]) -> bool:
+    """Whether a light caller has the same count in more bins in a row than chance allows."""
+    level, longest, run = median(bins), 0, 0
+    for hour in sorted(bins):
+        run = run + 1 if bins[hour] == bins.get(hour - 3600) == level else 0
+        longest = max(longest, run)
+    if len(bins) < 12 or level > 8 or longest < 0.75 * len(bins):
+        return False
+    return -math.log2(math.exp(-level) * level**level / math.factorial(level)) * longest >= SURE_BITS
+
+
 def evidence_of_one_pace(bins: dict[int, int]) -> float | None:
     if len(bins) < 3:
         return None
@@ -94,7 +105,8 @@ def evidence_of_one_pace(bins: dict[int, int]) -> float | None:
     near, bits = pace(bins, is_unbroken)
     if not near or not (sum(bins.values()) >= 24 or is_unbroken or gap_bits >= 5):
         return None
-    return max(bits + gap_bits, SURE_BITS if near >= 48 and is_no_client(bins, near, is_unbroken) else 0)
+    is_sure = is_exact(bins) or (near >= 48 and is_no_client(bins, near, is_unbroken))
+    return max(bits + gap_bits, SURE_BITS if is_sure else 0)
 
 
 def stretches(bins: dict[int, int], tolerance: float) -> list[dict[int, int]]:

@@ -139,6 +139,24 @@ bool is_lasting(const Caller& caller, std::span<const Beat> beats, bool is_unbro
          -std::log2(1 - chance_below(least, level)) * caller.steady_bins >= kPolicy.bits_of_floor;
 }
 
+// Whether so many bins in a row have the very same count that no client would by chance. A light
+// timer's variance cannot show that, since it counts as no less than that of one cut by the bins.
+bool is_exact(double level, std::span<const Beat> beats, uint64_t bin_seconds) {
+  if (beats.size() < kPolicy.unbroken_bins || level > kPolicy.flows_of_light_caller) return false;
+  // No Poisson count has a better chance to be the level.
+  double chance = std::exp(-level);
+  for (int count = 1; count <= level; ++count) chance *= level / count;
+  size_t longest = 0;
+  for (size_t i = 1, run = 0; i < beats.size(); ++i) {
+    const bool goes_on = beats[i].flows == level && beats[i - 1].flows == level &&
+                         beats[i].bin == beats[i - 1].bin + bin_seconds;
+    run = goes_on ? run + 1 : 0;
+    longest = std::max(longest, run);
+  }
+  return longest >= kPolicy.steady_share * beats.size() &&
+         -std::log2(chance) * longest >= kPolicy.sure_bits;
+}
+
 std::optional<Timer> timer_of_one_pace(std::span<const Beat> beats, uint64_t bin_seconds) {
   if (beats.size() < kPolicy.steady_bins) return std::nullopt;
   const auto skips_two = [&](const Beat& a, const Beat& b) {
@@ -153,7 +171,8 @@ std::optional<Timer> timer_of_one_pace(std::span<const Beat> beats, uint64_t bin
       of_period < kPolicy.periodic_bits)
     return std::nullopt;
   timer->bits += of_period;
-  if (is_lasting(timer->caller, beats, is_unbroken))
+  if (is_lasting(timer->caller, beats, is_unbroken) ||
+      is_exact(timer->caller.level, beats, bin_seconds))
     timer->bits = std::max(timer->bits, kPolicy.sure_bits);
   return timer;
 }
