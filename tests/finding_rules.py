@@ -380,9 +380,17 @@ def moving(cells: Cells, lonely: list[Fibre]) -> list[Fibre]:
     flows = {it: sum(cells[it].values()) for it in lonely}
     group = [it for it in lonely if may_be_moving(cells[it])]
     group = [it for it in group if not 8 <= len(cells[it]) <= (evidence(cells[it]) or 0)]
-    candidates = sorted(group, key=lambda it: (-flows[it], it))[:24]
+    group.sort(key=lambda it: (-flows[it], it))
+    ceilings = [2**it for it in range(1, 64)] if len(group) > 12 else [2**64]
+    lists = dict.fromkeys(tuple(it for it in group if max(cells[it].values()) <= top)[:24] for top in ceilings)
+    searches = [list(it) for it in lists if it]
+    found = [timer_among(cells, it, len(searches)) for it in searches]
+    return max(filter(None, found), key=lambda it: evidence(summed(cells, it)) or 0, default=[])
+
+
+def timer_among(cells: Cells, candidates: list[Fibre], searches: int) -> list[Fibre]:
     group = steadiest_part(cells, candidates)
-    bar = 8 + math.log2(math.comb(len(candidates), len(group)))
+    bar = 8 + math.log2(searches * math.comb(len(candidates), len(group)))
     bins = summed(cells, group)
     if not 2 <= len(group) <= 12 or len(bins) < 6 or (evidence(bins) or 0) < bar:
         return []

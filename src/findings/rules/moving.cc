@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "findings/sites.h"
 
@@ -26,9 +27,8 @@ bool is_candidate(const Track& track, uint64_t bin_seconds) {
           !is_plain_timer(track, bin_seconds));
 }
 
-// The candidates with the most flows on each port, at each site.
-std::vector<Group> groups_of(Key source, std::span<const Track> tracks, uint64_t bin_seconds,
-                             size_t most) {
+// The candidates on each port, at each site. Those with the most flows come first.
+std::vector<Group> groups_of(Key source, std::span<const Track> tracks, uint64_t bin_seconds) {
   std::map<std::pair<Key, uint64_t>, Group> by_port;
   for (const Track& track : tracks) {
     if (is_candidate(track, bin_seconds))
@@ -38,10 +38,37 @@ std::vector<Group> groups_of(Key source, std::span<const Track> tracks, uint64_t
   for (Group& group : std::views::values(by_port)) {
     std::ranges::sort(group, {},
                       [](const Track* it) { return std::pair(-it->flows(), it->destination); });
-    group.resize(std::min(group.size(), most));
     groups.push_back(std::move(group));
   }
   return groups;
+}
+
+// The parts of a group to search, if a search takes only so many tracks. No cell of a beacon is
+// heavier than its level, so for each doubling of that one part has the first of the tracks that
+// stay below it. Neither heavier sessions nor slighter calls then take the beacon's places.
+std::vector<Group> shortlists_of(const Group& group, size_t most) {
+  if (group.size() <= kPolicy.most_addresses) return {group};
+  std::vector<double> peaks;
+  for (const Track* it : group)
+    peaks.push_back(std::ranges::max(it->beats, {}, &Beat::flows).flows);
+  std::vector<Group> lists;
+  for (double ceiling = kPolicy.least_ceiling, top = std::ranges::max(peaks);; ceiling *= 2) {
+    Group list;
+    for (size_t i = 0; i < group.size() && list.size() < most; ++i) {
+      if (peaks[i] <= ceiling) list.push_back(group[i]);
+    }
+    if (!list.empty() && (lists.empty() || list != lists.back())) lists.push_back(std::move(list));
+    if (ceiling >= top) return lists;
+  }
+}
+
+// Those that are on any of a worker's shortlists.
+void add_likeliest(const Group& group, std::vector<Track>& tracks) {
+  std::set<const Track*> listed;
+  for (const Group& list : shortlists_of(group, kMostSent)) listed.insert(list.begin(), list.end());
+  for (const Track* track : group) {
+    if (listed.contains(track)) tracks.push_back(*track);
+  }
 }
 
 Beats sum_of(const Group& group) {
@@ -167,20 +194,21 @@ std::optional<MovingTimer> timer_among(const Group& group, uint64_t bin_seconds)
 
 void Addresses::keep_likeliest(Key source, uint64_t bin_seconds) {
   std::vector<Track> likeliest;
-  for (const Group& group : groups_of(source, all, bin_seconds, kMostSent)) {
-    for (const Track* track : group) likeliest.push_back(*track);
-  }
+  for (const Group& group : groups_of(source, all, bin_seconds)) add_likeliest(group, likeliest);
   all = std::move(likeliest);
 }
 
 std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
                                      uint64_t bin_seconds) {
   std::vector<Track> candidates;
-  for (const Group& group : groups_of(source, tracks, bin_seconds, kMostSent)) {
-    if (group.size() < 2) continue;
-    const auto [part, bits] = steadiest_part(group, bin_seconds);
-    if (bits < kPolicy.moving_bits / 2 && !timer_among(part, bin_seconds)) continue;
-    for (const Track* track : group) candidates.push_back(*track);
+  const auto is_promising = [&](const Group& list) {
+    if (list.size() < 2) return false;
+    const auto [part, bits] = steadiest_part(list, bin_seconds);
+    return bits >= kPolicy.moving_bits / 2 || timer_among(part, bin_seconds);
+  };
+  for (const Group& group : groups_of(source, tracks, bin_seconds)) {
+    if (std::ranges::any_of(shortlists_of(group, kMostSent), is_promising))
+      add_likeliest(group, candidates);
   }
   return candidates;
 }
@@ -188,18 +216,24 @@ std::vector<Track> moving_candidates(Key source, std::span<const Track> tracks,
 std::vector<MovingTimer> moving_timers(Key source, std::span<const Track> candidates,
                                        uint64_t bin_seconds) {
   std::vector<MovingTimer> timers;
-  for (const Group& group :
-       groups_of(source, candidates, bin_seconds, kPolicy.most_candidate_addresses)) {
-    if (group.size() < 2) continue;
-    std::optional<MovingTimer> moving =
-        timer_among(steadiest_part(group, bin_seconds).first, bin_seconds);
-    if (!moving || moving->addresses.size() > kPolicy.most_addresses) continue;
-    // Among many ways to choose so many tracks, some give an even sum by chance.
-    double ways = 1;
-    for (size_t i = 0; i < moving->addresses.size(); ++i)
-      ways *= static_cast<double>(group.size() - i) / static_cast<double>(i + 1);
-    if (moving->timer.bits >= kPolicy.moving_bits + std::log2(ways))
-      timers.emplace_back(*std::move(moving)).timer.caller.source = source;
+  for (const Group& group : groups_of(source, candidates, bin_seconds)) {
+    const std::vector<Group> lists = shortlists_of(group, kPolicy.most_candidate_addresses);
+    std::optional<MovingTimer> best;
+    for (const Group& list : lists) {
+      if (list.size() < 2) continue;
+      std::optional<MovingTimer> moving =
+          timer_among(steadiest_part(list, bin_seconds).first, bin_seconds);
+      if (!moving || moving->addresses.size() > kPolicy.most_addresses) continue;
+      // Among many ways to choose so many tracks, some give an even sum by chance.
+      auto ways = static_cast<double>(lists.size());
+      for (size_t i = 0; i < moving->addresses.size(); ++i)
+        ways *= static_cast<double>(list.size() - i) / static_cast<double>(i + 1);
+      if (moving->timer.bits >= kPolicy.moving_bits + std::log2(ways) &&
+          (!best || moving->timer.bits > best->timer.bits)) {
+        best = std::move(moving);
+      }
+    }
+    if (best) timers.emplace_back(*std::move(best)).timer.caller.source = source;
   }
   return timers;
 }
