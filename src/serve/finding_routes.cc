@@ -95,13 +95,15 @@ void get_findings(const Services& services, Call& call) {
   const uint64_t next = offset + page.size();
   const findings::Extent extent = book.extent(info.version);
   const bool is_flows = services.cluster.settings().schema.is_flows();
-  json::object reply{{"version", info.version},
-                     {"batches", info.batches},
-                     {"surveyed_batches", is_flows ? extent.batches : info.batches},
-                     {"total", total},
-                     {"kinds", kinds_json(by_kind)},
-                     {"next", next < total ? json::value(next) : json::value()},
-                     {"findings", page.take()}};
+  json::object reply{
+      {"version", info.version},
+      {"batches", info.batches},
+      {"surveyed_batches",
+       is_flows ? extent.surveyed_of(info.batches, info.window_start) : info.batches},
+      {"total", total},
+      {"kinds", kinds_json(by_kind)},
+      {"next", next < total ? json::value(next) : json::value()},
+      {"findings", page.take()}};
   if (next < total) reply["after"] = text_of(rank(wanted[next - offset - 1]));
   if (extent.unlisted.total() > 0 && filter.scope() == nullptr)
     reply["unlisted"] = kinds_json(extent.unlisted);

@@ -63,7 +63,7 @@ void Recorder::record(const Attempt& attempt, findings::Surveyed surveyed,
   now.known_good = known_good_of(attempt, rules, sites, networks);
   const Shared<findings::Book> book = locked(attempt.env(), [&]() LOCKED {
     const ledger::Retention& retention = attempt.state().retention;
-    now.keeps_likeness = attempt.state().roster.protocol() >= kLevel8;
+    now.level = attempt.state().roster.protocol();
     now.recalls_routines = retention.bins != 0 && retention.stored_bins() == retention.bins;
     return attempt.state().findings.book;
   });

@@ -57,7 +57,10 @@ bool SurveySchedule::is_full_due(const Situation& now, Duration rest) const {
   if (now.quiet >= pause) return full_.is_due(now.now, least_rest(now) / kPolicy.idle_haste);
   const bool is_leaving = counted_time_ && now.surveys.window_start >= *counted_time_ &&
                           now.surveys.window_start != Key();
-  return full_.is_due(now.now, is_leaving ? least_rest(now) : rest);
+  // The findings count an expired bin until the next full survey. If bins are shorter than a rest,
+  // that comes no sooner, or the surveys would never pause.
+  const bool has_expired = moved_at_ > full_.at && moved_at_ >= moved_before_ + rest;
+  return full_.is_due(now.now, is_leaving || has_expired ? least_rest(now) : rest);
 }
 
 std::optional<SurveyDepth> SurveySchedule::choose_deep(const Situation& now) const {
@@ -81,6 +84,9 @@ SurveyStart SurveySchedule::take_start(const Situation& now) {
   // A recovery leaves the workers enough to do, so the rests begin with the attempt. But attempts
   // may follow each other closely, so a survey that costs little waits only for the first version.
   if (!stamp_) quick_ = beacons_ = full_ = {now.now};
+  if (std::exchange(window_start_, now.surveys.window_start) < now.surveys.window_start)
+    moved_before_ = std::exchange(moved_at_, now.now);
+  if (!stamp_) moved_before_ = moved_at_ = now.now;
   if (now.surveys.has_published && !std::exchange(has_published_, true)) {
     quick_.at -= quick_interval(now.workers);
     full_.at -= kPolicy.least_full_rest;

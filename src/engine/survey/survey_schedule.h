@@ -89,6 +89,9 @@ class SurveySchedule {
   Time noted_at_;                    // as of then.
   Duration longest_time_{};          // So much is free, since every load ends with one long survey.
   std::pair<Time, std::optional<Key>> before_full_;  // What holds again if the last gives up.
+  Key window_start_;
+  Time moved_at_;      // When that last rose, or the attempt began,
+  Time moved_before_;  // and the time before.
   uint64_t given_up_ = 0;
   std::optional<uint64_t> stamp_;
   bool has_published_ = false;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace tidecp::engine {
 namespace {
 
@@ -31,6 +33,19 @@ TEST(SurveySchedule, CountsEachHourOfAFastStreamOnce) {
     if (schedule.take_start(now).deep == SurveyDepth::kFull) hours.push_back(second / 10);
   }
   EXPECT_EQ(hours, (std::vector<uint64_t>{15, 22, 29}));
+}
+
+TEST(SurveySchedule, CountsAgainAsSoonAsAnHourHasExpired) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{.nonzeros = 400'000'000};
+  std::set<uint64_t> seconds;
+  for (uint64_t second = 0; second < 4UL * 3600; ++second, now.now += 1s) {
+    schedule.note_round(5000, {0, 124 + second / 3600});
+    now.surveys.window_start = {0, 100 + second / 3600};
+    if (schedule.take_start(now).deep == SurveyDepth::kFull) seconds.insert(second);
+  }
+  for (const uint64_t expiry : {3600, 7200, 10'800}) EXPECT_TRUE(seconds.contains(expiry));
+  EXPECT_LE(seconds.size(), 19);
 }
 
 TEST(SurveySchedule, TakesTheFirstPauseAtOnceButNotEachOfAFeedThatHasMany) {

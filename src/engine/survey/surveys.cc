@@ -110,7 +110,8 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
                  book = state.findings.book, proposal = proposal_of(attempt),
                  suspected = depth == SurveyDepth::kFull ? std::vector<Key>()
                                                          : std::exchange(suspected_, {}),
-                 batches = covered_batches(state), store = share.store, known = past_, stop = stop_,
+                 batches = covered_batches(state), window_start = window_start_,
+                 store = share.store, known = past_, stop = stop_,
                  surveyor = deeply_](const Attempt& attempt, Team& team) mutable {
     const findings::Terms terms = agree_on_terms(attempt, team, proposal, store);
     if (busy) {
@@ -123,7 +124,7 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
                   ? surveyor->survey_all(team, store, *book, terms, changes ? &changed : nullptr,
                                          stop.get())
                   : surveyor->survey_beacons(team, store, *book, suspected, terms),
-              batches};
+              batches, window_start};
     surveyor->drop_busy();
     Past past = *known;
     past.learn(attempt, team, store, deep.surveyed);
@@ -163,6 +164,7 @@ void Surveys::start_quick(const Attempt& attempt, uint32_t job_number, const Sha
                  surveyor = quickly_,
                  recorder = recorder_](const Attempt& attempt, Team& team) mutable {
     findings::Circumstances now{.batches = deep ? deep->batches : 0,
+                                .surveyed_window = deep ? deep->window_start : Key(),
                                 .window_start = window.value_or(Key()),
                                 .retained_seconds = proposal.retained_bins * proposal.bin_seconds};
     const findings::Terms terms = agree_on_terms(attempt, team, proposal, store);

@@ -35,6 +35,7 @@ class Surveys {
   struct Deep {
     findings::Surveyed surveyed;
     uint64_t batches = 0;
+    Key window_start;
     Shared<Past> past;
   };
 

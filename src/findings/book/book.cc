@@ -9,6 +9,9 @@
 namespace tidecp::findings {
 namespace {
 
+// In a stored Extent. Below level 9 that number is only `is_of_format5`.
+constexpr uint64_t kHasWindow = 2;
+
 bool any_within(std::span<const Version> versions, Version from, Version until) {
   const auto first = std::ranges::lower_bound(versions, from);
   return first != versions.end() && *first < until;
@@ -28,6 +31,26 @@ Revision read_revision(wire::Reader& reader, ReadBlobs& earlier) {
 }
 
 }  // namespace
+
+uint64_t Extent::surveyed_of(uint64_t all, std::optional<Key> window) const {
+  const bool counts_expired = window_start && window_start < window;
+  return counts_expired && all > 0 ? std::min(batches, all - 1) : batches;
+}
+
+void Extent::write(wire::Writer& writer) const {
+  writer.put(batches);
+  writer.put(unlisted);
+  writer.varint(uint64_t{is_of_format5} + (window_start ? kHasWindow : 0));
+  if (window_start) writer.put(*window_start);
+}
+
+Extent Extent::read(wire::Reader& reader) {
+  Extent extent{reader.get<uint64_t>(), reader.get<ByKind>()};
+  const uint64_t flags = reader.varint();
+  extent.is_of_format5 = flags % kHasWindow != 0;
+  if (flags >= kHasWindow) extent.window_start = reader.get<Key>();
+  return extent;
+}
 
 // The findings that have ended go first, since the new ones may need their places.
 std::vector<Update> split(Update update, const Extent& before) {

@@ -10,10 +10,17 @@ namespace tidecp::findings {
 
 // How complete a list of findings is.
 struct Extent {
-  uint64_t batches = 0;        // Those that the last full survey counted.
-  ByKind unlisted;             // The findings that there was no room for.
-  bool is_of_format5 = false;  // The list had far less room, and counted none of those.
+  uint64_t batches = 0;             // Those that the last full survey counted.
+  ByKind unlisted;                  // The findings that there was no room for.
+  bool is_of_format5 = false;       // The list had far less room, and counted none of those.
+  std::optional<Key> window_start;  // Of that survey. It is known from level 9 on.
 
+  // The batches of a version that a full survey has accounted for. It never has for all of them
+  // while the findings count bins that the version's window has lost.
+  uint64_t surveyed_of(uint64_t all, std::optional<Key> window) const;
+
+  void write(wire::Writer& writer) const;
+  static Extent read(wire::Reader& reader);
   bool operator==(const Extent&) const = default;
 };
 

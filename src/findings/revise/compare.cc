@@ -137,12 +137,6 @@ void Surveyed::update(const Surveyed& later) {
 
 Update compare(const Book& book, Surveyed surveyed, const Circumstances& now) {
   Update update;
-  for (Packed& it : surveyed.findings) {
-    if (now.keeps_likeness) break;
-    Finding plain = it.unpack();
-    plain.looks_like = Likeness::kNone;
-    it = Packed::of(plain);
-  }
   std::vector candidates = without_known_good(std::move(surveyed.findings), now.known_good.hosts());
   match(book, surveyed, now, candidates, update);
   candidates = ranked(std::move(candidates));
@@ -159,6 +153,8 @@ Update compare(const Book& book, Surveyed surveyed, const Circumstances& now) {
   const Extent before = book.extent();
   const bool is_full = surveyed.scope.is_full();
   update.extent.batches = std::max(is_full ? now.batches : 0, before.batches);
+  update.extent.window_start = before.window_start;
+  if (is_full && now.level >= kLevel9) update.extent.window_start = now.surveyed_window;
   update.extent.is_of_format5 = before.is_of_format5 && !is_full;
   for (const Subject& it : surveyed.crowded_out) ++update.extent.unlisted[it.kind];
   for (size_t kind = 0; kind < kKindNames.size() && !is_full; ++kind) {

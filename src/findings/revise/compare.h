@@ -31,7 +31,8 @@ struct Surveyed {
 
 // The state of the cluster that a survey's result is judged in.
 struct Circumstances {
-  uint64_t batches = 0;  // Those that the survey counted, if it is a full one.
+  uint64_t batches = 0;  // Those that the survey counted, if it is a full one,
+  Key surveyed_window;   // and the start of its window.
   Key window_start;
 
   // A finding keeps an earlier `first_seen` only if that bin has expired, so lies before this one,
@@ -42,9 +43,7 @@ struct Circumstances {
   uint64_t retained_seconds = 0;  // Or all.
   bool recalls_routines = false;  // From the book, since nothing else remembers what has expired.
 
-  // A node of 0.7.0 does not read `looks_like`, and would answer otherwise. The reason still says
-  // it.
-  bool keeps_likeness = true;
+  uint32_t level = kLevel9;  // Of the protocol.
 
   size_t most_current = kPolicy.most_current;
 };

@@ -623,16 +623,6 @@ TEST(Held, AScanThatLooksOrdinaryEndsByExpiry) {
   EXPECT_THAT(watch.ends(), ElementsAre(Cause::kExpired));
 }
 
-TEST(Held, BesideAnEarlierReleaseOnlyTheReasonSaysWhatAScanLooksLike) {
-  SoloTeam team;
-  Watch watch(team);
-  watch.now.keeps_likeness = false;
-  add_client(watch);
-  EXPECT_EQ(watch.first().looks_like, Likeness::kNone);
-  EXPECT_THAT(watch.first().reason, testing::EndsWith("a client."));
-  EXPECT_LT(watch.first().score, 0.2);
-}
-
 TEST(Held, TheFirstCallsOfANightlyJobStayWithALowScore) {
   for (const Shape shape : std::span(kShapes).subspan(1)) {
     // Its first calls may also have a bin to themselves.

@@ -1,8 +1,6 @@
-"""A finding's counts are mended by the next full survey, and not by the version that expires an hour."""
+"""A version says that all of its batches are surveyed only once its findings have lost their expired hours."""
 
 from functools import partial
-
-import pytest
 
 from promises.nemesis import eventually
 from promises.record import Json
@@ -10,8 +8,6 @@ from promises.workload import FIRST_HOUR
 from support.api import ask, put
 from support.patterns import SCANNER, row, usual
 from support.trial import StartCluster
-
-pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
 
 
 def test_a_finding_counts_no_expired_hour(start_cluster: StartCluster) -> None:
