@@ -194,8 +194,7 @@ def port_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]
     for fan in grouped(own, lambda it: it[1]):
         in_a_bin = max(Counter(hour for it in fan for hour in cells[it]).values())
         is_wide = len(fan) >= 64 or in_a_bin >= 32 or len(fan) >= max(20, len(own) / 10)
-        high = sum(it[2] >= 32768 for it in fan)
-        if is_wide and (high < 0.95 * len(fan) or len(fan) - high >= min(max(20, (len(own) - high) / 10), 32)):
+        if is_wide:
             flows = {it: sum(cells[it].values()) for it in fan}
             most = 8 * sorted(flows.values())[-20]
             tried = [it for it in fan if flows[it] <= most]
@@ -204,10 +203,16 @@ def port_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]
     return found, aimed
 
 
+def may_be_replies(fan: list[Fibre], own: list[Fibre]) -> bool:
+    high = sum(it[2] >= 32768 for it in fan)
+    return high >= 0.95 * len(fan) and len(fan) - high < min(max(20, (len(own) - high) / 10), 32)
+
+
 def scattered_ports(cells: Cells, own: list[Fibre], probes: list[Fibre]) -> set[int]:
     """Together they are most of what the source does beside its port scan."""
-    victims = {it[1] for it in port_scan(cells, own)[0]}
-    fibres = sum(it[1] not in victims for it in own)
+    aimed = port_scan(cells, own)[1]
+    victims = {fan[0][1] for fan in grouped(aimed, lambda it: it[1]) if not may_be_replies(fan, own)}
+    fibres = len(own) - len(aimed)
     most = 0.75 * fibres
     groups: dict[object, dict[int, int]] = defaultdict(dict)
     for fan in grouped(sorted(probes, key=lambda it: it[2]), lambda it: it[2]):
@@ -306,7 +311,7 @@ def is_divided(cells: Cells, target: tuple[int, ...], parts: list[list[Fibre]]) 
 def is_distributed(cells: Cells, target: tuple[int, ...], parts: list[list[Fibre]]) -> bool:
     is_host = len(target) == 1
     labels = {it[2 if is_host else 1] for part in parts for it in part}
-    if sum(it < 32768 or not is_host for it in labels) < 128 or max(map(len, parts)) > len(labels) / 2:
+    if len(labels) < 128 or max(map(len, parts)) > len(labels) / 2:
         return False
     may_overlap = not is_host and target[2] not in EVERYDAY and max(Counter(it >> 8 for it in labels).values()) >= 240
     return may_overlap or is_divided(cells, target, parts)
@@ -316,7 +321,7 @@ def is_redrawn(cells: Cells, target: tuple[int, ...], parts: list[list[Fibre]]) 
     """Whether the sources divided most targets at first, and then tried each other's."""
     mode = 2 if len(target) == 1 else 1
     labels = {it[mode] for part in parts for it in part}
-    if sum(it < 32768 or mode == 1 for it in labels) < 128 or sum(map(len, parts)) < 2 * len(labels):
+    if len(labels) < 128 or sum(map(len, parts)) < 2 * len(labels):
         return False
     for now in {min(cells[it]) for part in parts for it in part}:
         tried = [[it[mode] for it in part if min(cells[it]) <= now] for part in parts]

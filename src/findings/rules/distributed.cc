@@ -46,6 +46,10 @@ Finding describe(const Subject& target, const Probes& probes) {
                   target.is_network() ? fmt::format("one port of {} hosts in one network", targets)
                                       : fmt::format("{} ports of one host", targets),
                   grouped(probes.most_of_one));
+  const uint64_t requests =
+      std::ranges::lower_bound(ports, Key{0, kPolicy.first_reply_port}) - ports.begin();
+  if (!target.is_network() && requests < kPolicy.distributed_targets)
+    discount_replies(finding, requests < kPolicy.ports_of_quiet_source ? 0 : requests);
   return finding;
 }
 
@@ -142,8 +146,7 @@ std::vector<Packed> distributed_scans(Team& team, std::span<const Subject> targe
 
 std::optional<Finding> scan_if_wide(const Subject& target, std::span<const Share* const> shares) {
   const Probes probes = Probes::of(shares);
-  if (probes.sources.size() < kPolicy.distributed_sources || !is_wide(target, probes))
-    return std::nullopt;
+  if (probes.sources.size() < kPolicy.distributed_sources || !is_wide(probes)) return std::nullopt;
   return describe(target, probes);
 }
 

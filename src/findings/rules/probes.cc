@@ -64,16 +64,16 @@ bool is_divided(const Subject& target, const Probes& probes) {
 }
 
 bool is_scan(const Subject& target, const Probes& probes) {
-  if (2 * probes.most_of_one > probes.labels.size() || !is_wide(target, probes)) return false;
+  if (2 * probes.most_of_one > probes.labels.size() || !is_wide(probes)) return false;
   return is_divided(target, probes) ||
          (target.is_network() && !kPolicy.is_everyday(target.port) && fills_a_block(probes.labels));
 }
 
 // Sources that draw their shares anew for each pass come to try all targets, as clients do. Only
 // their first pass tells them apart.
-bool is_redrawn(const Subject& target, const Probes& probes) {
+bool is_redrawn(const Subject& /*target*/, const Probes& probes) {
   const auto all = static_cast<double>(probes.labels.size());
-  return is_wide(target, probes) && probes.fibres >= kPolicy.overlap_of_swaps * all &&
+  return is_wide(probes) && probes.fibres >= kPolicy.overlap_of_swaps * all &&
          std::ranges::any_of(progress_of(probes), [&](const Progress& it) {
            return it.labels >= kPolicy.share_of_pass * all && 2 * it.most_of_one <= it.labels &&
                   it.fibres <= kPolicy.overlap_of_pass * it.labels;
@@ -113,13 +113,7 @@ std::optional<Probes> widest_scan(const Subject& target,
 
 }  // namespace
 
-bool is_wide(const Subject& target, const Probes& probes) {
-  const std::vector<Key>& labels = probes.labels;
-  const auto end = target.is_network()
-                       ? labels.end()
-                       : std::ranges::lower_bound(labels, Key{0, kPolicy.first_reply_port});
-  return std::cmp_greater_equal(end - labels.begin(), kPolicy.distributed_targets);
-}
+bool is_wide(const Probes& probes) { return probes.labels.size() >= kPolicy.distributed_targets; }
 
 // This costs one sort, where to add them in turn would copy the lists for each.
 Probes Probes::of(std::span<const Share* const> shares) {

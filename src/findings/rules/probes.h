@@ -23,7 +23,7 @@ struct Probes {
 };
 
 // Whether they have as many targets as a scan.
-bool is_wide(const Subject& target, const Probes& probes);
+bool is_wide(const Probes& probes);
 
 // A target's sources, in groups that can be left out of its scan. So neither a lone scanner nor the
 // target's regular clients hide that. Those of workers add.

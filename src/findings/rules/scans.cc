@@ -7,6 +7,7 @@
 
 #include "base/wire.h"
 #include "findings/policy.h"
+#include "findings/rules/precedent.h"
 #include "findings/rules/routine.h"
 #include "findings/sites.h"
 
@@ -19,14 +20,14 @@ uint64_t most_of(const std::map<Key, uint64_t>& counts) {
 
 bool is_dense(const Fan& fan) { return most_of(fan.by_network) >= kPolicy.hosts_in_network; }
 
-// However many ports may be those of replies, they do not excuse a scan of the others.
-bool are_replies(const Fan& fan, uint64_t fibres_at_site) {
+// A log that does not tell requests from replies has a server's as such a scan. However many ports
+// may be those of replies, they do not excuse a scan of the others.
+bool may_be_replies(const Fan& fan, uint64_t fibres_at_site) {
   return fan.reply_ports >= kPolicy.most_reply_share * fan.width &&
          fan.width - fan.reply_ports < kPolicy.fewest_ports(fibres_at_site - fan.reply_ports);
 }
 
 bool is_port_scan(const Fan& fan, uint64_t fibres_at_site) {
-  if (are_replies(fan, fibres_at_site)) return false;
   return fan.width >= kPolicy.ports_in_window || most_of(fan.by_bin) >= kPolicy.ports_in_bin ||
          (fan.width >= kPolicy.ports_of_quiet_source &&
           fan.width >= kPolicy.quiet_source_share * fibres_at_site);
@@ -232,6 +233,14 @@ Finding port_scan(Key source, const Targets& targets, const Tally& tally) {
   finding.reason =
       fmt::format("Tried {} ports of one host, up to {} in a bin.{}", grouped(widest.width),
                   grouped(most_of(widest.by_bin)), fans.size() > 1 ? others : "");
+  uint64_t all = 0;
+  uint64_t requests = 0;
+  for (const auto& [victim, fan] : fans) {
+    all += fan.width;
+    if (!may_be_replies(fan, tally.counts.fibres_by_site.at(site_of(source, victim))))
+      requests += fan.width;
+  }
+  if (requests < all) discount_replies(finding, requests);
   return finding;
 }
 
@@ -273,6 +282,12 @@ float score_of_scan(uint64_t targets) {
   return static_cast<float>(decades / (decades + 0.5));
 }
 
+void discount_replies(Finding& scan, uint64_t requests) {
+  scan.score = std::max(weighted(scan.kind, scan.score, kPolicy.weight_of_replies),
+                        weighted(scan.kind, score_of_scan(requests), scan.weight));
+  if (requests == 0) scan.reason += " Clients use such ports, so these may be replies.";
+}
+
 std::vector<Key> first_of(std::span<const Key> keys, size_t most) {
   keys = keys.first(std::min(keys.size(), most));
   return {keys.begin(), keys.end()};
@@ -307,7 +322,7 @@ Targets judge(Key source, const Tally& tally) {
     if (!is_port_scan(fan, counts.fibres_by_site.at(site))) continue;
     targets.destinations[destination] =
         most_flows_of_scanned_port(fan, tally.busiest.at(destination));
-    ++victims[site].hosts;
+    victims[site].hosts += may_be_replies(fan, counts.fibres_by_site.at(site)) ? 0 : 1;
     victims[site].fibres += fan.width;
   }
   PortsBySite scattered_at;

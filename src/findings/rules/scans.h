@@ -26,6 +26,9 @@ std::vector<Packed> describe_scans(Key source, const Targets& targets, const Tal
 // 20 targets score 0.38, a thousand 0.8, and 65,535 score 0.88.
 float score_of_scan(uint64_t targets);
 
+// Lowers the score of a scan whose targets may be replies to clients, but for so many.
+void discount_replies(Finding& scan, uint64_t requests);
+
 std::vector<Key> first_of(std::span<const Key> keys, size_t most);
 
 // A number with commas between its thousands, for a reason.

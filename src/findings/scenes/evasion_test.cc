@@ -162,13 +162,13 @@ TEST(Evasion, FindsASweepThatSourcesDivideButNotTheClientsOfAPool) {
   }
 }
 
-TEST(Evasion, FindsSourcesThatDivideAHostsPortsButNotRepliesToIt) {
+TEST(Evasion, FindsSourcesThatDivideAHostsPortsAndScoresRepliesLow) {
   for (const uint64_t first_port : {1, 40'000}) {
     Traffic traffic;
     for (uint32_t i = 0; i < 1000; ++i) traffic.add(ipv4(mix(i % 100)), kVictim, first_port + i, 0);
     const std::vector<Finding> found = traffic.survey();
-    ASSERT_EQ(found.size(), first_port == 1);
-    if (found.empty()) continue;
+    ASSERT_EQ(found.size(), 1);
+    EXPECT_EQ(found[0].score < 0.2, first_port > 1);
     EXPECT_EQ(found[0].subject(), (Subject{Kind::kDistributedScan, kVictim}));
     EXPECT_EQ(found[0].ports, 1000);
   }

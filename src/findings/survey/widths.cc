@@ -19,10 +19,8 @@ double bar_of_window(uint64_t fibres) {
 }
 
 bool may_be_port_scan(const Width& width, uint64_t fibres) {
-  const bool are_replies = width.replies >= kPolicy.most_reply_share * width.fibres &&
-                           width.fibres - width.replies < kPolicy.ports_of_quiet_source;
-  return !are_replies && (width.fibres >= bar_of_window(fibres) ||
-                          std::ranges::max(width.by_bin) >= kPolicy.ports_in_bin);
+  return width.fibres >= bar_of_window(fibres) ||
+         std::ranges::max(width.by_bin) >= kPolicy.ports_in_bin;
 }
 
 // It stops far above any bar, and well before threads that race could make it wrap.
@@ -55,7 +53,6 @@ std::vector<Sighting> sightings_of(const Bundle& bundle, std::span<const Key> ho
 
 void Width::add(const Sighting& fibre) {
   ++fibres;
-  replies += fibre.port >= kPolicy.first_reply_port;
   for (uint32_t left = fibre.bins; left != 0; left &= left - 1) {
     uint8_t& count = by_bin[std::countr_zero(left)];
     count += count < UINT8_MAX;
@@ -64,7 +61,6 @@ void Width::add(const Sighting& fibre) {
 
 void Width::add(const Width& other) {
   fibres += other.fibres;
-  replies += other.replies;
   std::ranges::transform(by_bin, other.by_bin, by_bin.begin(),
                          [](int a, int b) { return std::min(a + b, UINT8_MAX); });
 }

@@ -41,7 +41,6 @@ std::vector<Sighting> sightings_of(const Bundle& bundle, std::span<const Key> ho
 // The fibres of one aim, in far less room than their fan takes. A block has only its light ones.
 struct Width {
   uint32_t fibres = 0;
-  uint32_t replies = 0;  // Those on the ports that clients take.
   std::array<uint8_t, 32> by_bin{};
 
   void add(const Sighting& fibre);
