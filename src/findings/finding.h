@@ -170,8 +170,9 @@ struct Finding {
   Subject target;                       // Of a distributed scan,
   KeySet scanners;                      // and all of its sources.
 
-  // What each source of a distributed scan did, or each address of a moving beacon got. It is empty
-  // if there was no room, and in the findings of 0.6.0, which does not read it.
+  // What each source of a distributed scan did, what each address of a moving beacon got, or the
+  // Blocks of one source's scan. It is empty if there was no room, and in the findings of 0.6.0,
+  // which does not read it.
   Bytes parts;
 
   // Nor does it read these.

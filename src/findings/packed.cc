@@ -12,7 +12,7 @@
 // The bytes are, in this order: the near end, the ports, the components, the hosts at the
 // other end, and then all that no filter reads. The *near* end is the subject's host, with a
 // beacon's other addresses, or else a distributed scan's target and sources. A whole finding ends
-// with its `parts`, or with what stands in their place for one source's scan.
+// with its `parts`, which in one source's scan come after its `memory`.
 
 namespace tidecp::findings {
 namespace {
@@ -121,7 +121,9 @@ void get_hours(wire::Reader& reader, Finding& finding) {
 Standing implied_standing(Kind kind) { return {.is_provisional = kind != Kind::kBeacon}; }
 
 Bytes parts_of(const Finding& it) {
-  return it.memory == ScanMemory() ? it.parts : wire::encode(it.memory);
+  const bool has_memory =
+      is_of_one_source(it.kind) && (it.memory != ScanMemory() || !it.parts.empty());
+  return has_memory ? wire::encode(it.memory) + it.parts : it.parts;
 }
 
 Bytes encode(const Finding& it, const Bytes& parts = {}) {

@@ -137,6 +137,12 @@ void Surveyed::update(const Surveyed& later) {
 
 Update compare(const Book& book, Surveyed surveyed, const Circumstances& now) {
   Update update;
+  for (Packed& it : surveyed.findings) {
+    if (now.level >= kLevel9 || !is_of_one_source(it.kind)) continue;
+    Finding plain = it.unpack();
+    plain.parts.clear();
+    it = Packed::of(plain);
+  }
   std::vector candidates = without_known_good(std::move(surveyed.findings), now.known_good.hosts());
   match(book, surveyed, now, candidates, update);
   candidates = ranked(std::move(candidates));

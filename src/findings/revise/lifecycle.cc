@@ -3,6 +3,7 @@
 #include "findings/reach.h"
 #include "findings/revise/growth.h"
 #include "findings/rules/beacons.h"
+#include "findings/rules/blocks.h"
 #include "findings/rules/precedent.h"
 #include "findings/rules/routine.h"
 
@@ -83,6 +84,7 @@ void carry_on(const Revision& known, Candidate& candidate, bool is_full, const C
       !known.finding.has_source_among(now.known_good.hosts())) {
     next.first_seen = std::min(next.first_seen, start_of(before, now.retained_seconds));
     if (next.kind != Kind::kBeacon) next.expired = expired_of(before, next, now.known_good);
+    if (now.level >= kLevel9) keep_blocks(before, next);
   }
   next.memory.added_by_bin = still_added(before, next, now.retained_seconds);
   if (!is_full) next.components = before.components;

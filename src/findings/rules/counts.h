@@ -62,7 +62,7 @@ struct Fan {
   uint64_t reply_ports = 0;  // Labels in the range from which clients take their ports.
   std::map<Key, uint64_t> by_bin;
   std::map<Key, uint64_t> once_by_bin;  // The labels of a single day, by their last bin.
-  std::map<Key, uint64_t> by_network;   // Destinations, in the networks that the targets name.
+  std::map<Key, uint64_t> by_network;   // Labels by block: all ports, or the targets' hosts.
   std::map<uint64_t, Spread> by_site;   // Of probes.
   Likenesses likenesses;                // Of a held scan's probes.
 

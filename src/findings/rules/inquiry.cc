@@ -6,7 +6,7 @@
 #include "findings/policy.h"
 #include "findings/reach.h"
 #include "findings/rules/beacons.h"
-#include "findings/rules/counts.h"
+#include "findings/rules/blocks.h"
 #include "flows/schema.h"
 
 namespace tidecp::findings {
@@ -16,11 +16,6 @@ using flows::kDst, flows::kHour, flows::kPort, flows::kSrc;
 
 constexpr auto kLabelsOfPivot =
     static_cast<size_t>(kPolicy.share_of_pass * kPolicy.ports_of_quiet_source);
-
-size_t count_in_block(const Networks& labels, Key first) {
-  const KeyRange block{first, {first.high, first.low + kNetworkHosts - 1}};
-  return kNetworkHosts - keys_of(labels.left_of({&block, 1}), kNetworkHosts).size();
-}
 
 // Whether the known labels are most of all, and the others too few to be a scan. One that lies next
 // to a known one does not count towards that: hosts are off now and then, and records get lost.
@@ -56,10 +51,8 @@ Inquiry::Inquiry(Finding finding, tensor::Times period)
       period_(period),
       hosts_(destinations_of(finding_)),
       ports_(ports_of(finding_)) {
-  if (finding_.kind != Kind::kHostScan || finding_.detail.targets.empty()) return;
-  for (const auto targets = wire::decode<Targets>(finding_.detail.targets);
-       const auto& [port, sweep] : targets.ports) {
-    for (const Key network : sweep.networks) hosts_by_port_and_network_[{port, network}];
+  if (const std::optional<Blocks> blocks = Blocks::of(finding_); blocks && blocks->dense.is_exact) {
+    for (const Key it : keys_of(blocks->dense.ranges(), SIZE_MAX)) labels_by_block_[it];
   }
 }
 
@@ -84,13 +77,13 @@ void Inquiry::add(const tensor::Entries& cells, size_t i) {
   const auto [pivot, label] = scans_ports(finding_) ? std::pair(host, port) : std::pair(port, host);
   labels_.insert(label);
   if (auto& own = first_labels_by_pivot_[pivot]; own.size() < kLabelsOfPivot) own.insert(label);
-  const auto swept = hosts_by_port_and_network_.find(std::pair(port, network_of(host)));
-  if (swept != hosts_by_port_and_network_.end()) swept->second.set(host.low % kNetworkHosts);
+  const auto block = labels_by_block_.find(Blocks::key_of(pivot, label));
+  if (block != labels_by_block_.end()) block->second.set(label.low % kNetworkHosts);
 }
 
 std::optional<uint64_t> Inquiry::seen_before() const {
   const bool is_same =
-      finding_.kind == Kind::kBeacon ? keeps_pace() : has_targets() && has_networks();
+      finding_.kind == Kind::kBeacon ? keeps_pace() : has_targets() && has_blocks();
   return is_same ? std::optional(first_) : std::nullopt;
 }
 
@@ -104,12 +97,11 @@ bool Inquiry::has_targets() const {
          is_nearly_all(labels_, scans_ports(finding_) ? ports_ : hosts_, labels);
 }
 
-// A network that was swept on one port is a new target on another.
-bool Inquiry::has_networks() const {
-  return std::ranges::all_of(hosts_by_port_and_network_, [&](const auto& it) {
-    return it.second.count() >= kLabelsOfPivot ||
-           count_in_block(hosts_, it.first.second) < kPolicy.hosts_in_network;
-  });
+// A network that was swept on one port is a new target on another, and so are the ports that were
+// tried on another victim.
+bool Inquiry::has_blocks() const {
+  return std::ranges::all_of(labels_by_block_,
+                             [](const auto& it) { return it.second.count() >= kLabelsOfPivot; });
 }
 
 bool Inquiry::keeps_pace() const {

@@ -30,7 +30,7 @@ class Inquiry {
 
  private:
   bool has_targets() const;
-  bool has_networks() const;
+  bool has_blocks() const;
   bool keeps_pace() const;
 
   Finding finding_;
@@ -42,7 +42,7 @@ class Inquiry {
   // Of a scan. Its *pivots* are the victims of a scan of ports, or the ports of a scan of hosts.
   absl::flat_hash_set<Key> labels_;
   absl::flat_hash_map<Key, absl::flat_hash_set<Key>> first_labels_by_pivot_;
-  absl::flat_hash_map<std::pair<Key, Key>, std::bitset<kNetworkHosts>> hosts_by_port_and_network_;
+  absl::flat_hash_map<Key, std::bitset<kNetworkHosts>> labels_by_block_;  // The dense ones.
 
   std::map<Key, std::map<uint64_t, double>> flows_by_source_and_bin_;  // Of a beacon.
 };

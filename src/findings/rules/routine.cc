@@ -2,6 +2,7 @@
 
 #include "findings/policy.h"
 #include "findings/reach.h"
+#include "findings/rules/blocks.h"
 #include "findings/rules/precedent.h"
 #include "findings/runs.h"
 
@@ -23,6 +24,14 @@ uint64_t hosts_beyond(const Finding& before, const Finding& now) {
   for (const KeyRange it : span.left_of(destinations_of(now).ranges()))
     hosts += absl::Uint128Low64(number_of(it.last) - number_of(it.first)) + 1;
   return hosts;
+}
+
+// Whether an earlier scan had as many of a scan's labels as a pass has.
+bool has_most(const Finding& before, const Finding& now) {
+  const Networks old = scans_ports(now) ? all_ports_of(before) : all_destinations_of(before);
+  const Networks own = scans_ports(now) ? ports_of(now) : destinations_of(now);
+  const auto added = static_cast<double>(Networks::of(old.left_of(own.ranges())).size());
+  return added <= (1 - kPolicy.share_of_pass) * static_cast<double>(own.size());
 }
 
 // Whether the targets that a scan added in a bin still make it new. The slack lets a pass that
@@ -113,6 +122,7 @@ bool keeps_to_targets(const Finding& before, const Finding& now) {
   const auto next = std::ranges::upper_bound(now.hours, before.hours.back());
   if (next != now.hours.end() && next->low > before.hours.back().low + kPolicy.look_back_seconds)
     return false;
+  if (!has_most(before, now) || has_new_block(before, now)) return false;
   const auto has_all = [&](auto labels_of) {
     return labels_of(before).left_of(labels_of(now).ranges()).empty();
   };

@@ -20,8 +20,9 @@ bool has_strays(const Fan& fan);
 std::optional<uint64_t> earlier_pass(const Finding& before, const Finding& now,
                                      uint64_t retained_seconds);
 
-// Whether a scan has no new victim or swept port, keeps to about the same networks, and has not
-// been away for too long. `before` may have lost most of its labels to expiry.
+// Whether a scan has mostly the same targets, with no new victim, swept port or block, keeps to
+// about the same networks, and has not been away for too long. `before` may have lost most of its
+// labels to expiry.
 bool keeps_to_targets(const Finding& before, const Finding& now);
 
 // Notes in `added_by_bin` the targets of a scan that none of these had, even in expired bins. Once

@@ -7,6 +7,7 @@
 
 #include "base/wire.h"
 #include "findings/policy.h"
+#include "findings/rules/blocks.h"
 #include "findings/rules/precedent.h"
 #include "findings/rules/routine.h"
 #include "findings/sites.h"
@@ -217,6 +218,7 @@ Finding describe(Kind kind, Key source, const std::map<Key, Fan>& fans, std::vec
   std::ranges::sort(ports);
   if (hosts.size() > 1 && ports.size() > 1 && heavy.is_complete())
     finding.memory.uncounted = uncounted_of(finding, fans, heavy, hosts, ports);
+  if (fans.size() > 1) finding.parts = wire::encode(Blocks::of(kind, fans));
   Detail detail{.hosts = KeySet::of(hosts), .ports = KeySet::of(ports)};
   if (Bytes encoded = wire::encode(targets); encoded.size() <= kPolicy.most_target_bytes)
     detail.targets = std::move(encoded);

@@ -75,6 +75,7 @@ class Tallier {
     Fan& fan = tally_.counts.by_destination[host];
     add_to(fan, fibre, port, ports_);
     fan.reply_ports += port.low >= kPolicy.first_reply_port;
+    if (keep_ == Keep::kAll) ++fan.by_network[network_of(port)];
   }
 
   void add_on_port(Key source, Endpoint end, const Fibre& fibre) {
