@@ -95,7 +95,7 @@ OwnLabels labels_by_shares(const SiteScope& scope, const Finding& scan, const Ne
   std::vector<KeyRange> ports;
   const bool is_of_network = scan.target.is_network();
   const Networks fixed = Networks::of({}, is_of_network ? scan.port : scan.dst);
-  for (const findings::Share& share : wire::decode<std::vector<findings::Share>>(scan.parts)) {
+  for (const findings::Share& share : findings::shares_of(scan)) {
     const bool is_foreign = scope.is_foreign(share.source);
     if (!is_foreign && hidden.contains(share.source)) continue;
     std::vector<KeyRange> ranges;

@@ -107,7 +107,7 @@ std::optional<uint64_t> recalled_pass(const Finding& before, const Finding* ende
 }
 
 void recall_routine(const Known& known, Candidate& candidate, const Circumstances& now) {
-  if (!is_of_one_source(candidate.finding.kind) ||
+  if (candidate.finding.kind == Kind::kBeacon ||
       candidate.finding.summary == known.last->finding.summary) {
     return;
   }

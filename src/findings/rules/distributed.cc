@@ -7,11 +7,20 @@
 #include "findings/rules/likeness.h"
 #include "findings/rules/probes.h"
 #include "findings/rules/report.h"
+#include "findings/rules/routine.h"
 #include "findings/rules/scans.h"
 #include "findings/sites.h"
 
 namespace tidecp::findings {
 namespace {
+
+struct StoredShare {
+  Key source;
+  uint64_t fibres = 0;
+  double flows = 0;
+  Share::Habit habit = Share::Habit::kSingle;
+  std::vector<std::pair<uint64_t, KeySet>> bins;
+};
 
 // The first clients of a pool also seem to divide it, though some of them already meet.
 bool may_be_clients(const Subject& target, const Probes& probes) {
@@ -37,7 +46,12 @@ Finding describe(const Subject& target, const Probes& probes) {
                   .target = target,
                   .scanners = KeySet::of(probes.sources)};
   finding.standing.is_provisional = may_be_clients(target, probes);
-  if (!probes.shares.empty()) finding.parts = wire::encode(probes.shares);
+  std::vector<StoredShare> stored;
+  for (const Share& it : probes.shares)
+    stored.push_back({it.source, it.fibres, it.flows, it.habit, it.bins});
+  if (!stored.empty()) finding.parts = wire::encode(stored);
+  if (const std::optional<uint64_t> first = repeated_pass(target, probes))
+    mark_as_routine(finding, *first);
   const auto bins = std::views::keys(probes.fibres_by_bin);
   set_hours(finding, {bins.begin(), bins.end()});
   const std::string targets = grouped(probes.labels.size());
@@ -60,7 +74,13 @@ Share Share::of(Key source, std::span<const Track* const> probes, Key Track::* l
   std::map<uint64_t, std::vector<Key>> fresh;
   for (const Track* track : probes) {
     share.flows += track->flows();
-    for (const Beat& beat : track->beats) fresh.try_emplace(beat.bin);
+    for (const Beat& beat : track->beats) {
+      fresh.try_emplace(beat.bin);
+      ++share.tries.values[beat.bin].all;
+    }
+    const uint64_t last = track->beats.back().bin;
+    if (last - track->beats.front().bin < kPolicy.least_routine_seconds)
+      ++share.tries.values[last].last_of_one_day;
     fresh[track->beats.front().bin].push_back(track->*label);
   }
   for (auto& [bin, labels] : fresh) {
@@ -74,6 +94,7 @@ void Share::add(const Share& other) {
   source = other.source;
   fibres += other.fibres;
   flows += other.flows;
+  tries.add(other.tries);
   std::map<uint64_t, KeySet> both(bins.begin(), bins.end());
   for (const auto& [bin, labels] : other.bins) {
     std::vector<KeyRange> ranges = both[bin].ranges();
@@ -81,6 +102,13 @@ void Share::add(const Share& other) {
     both[bin] = KeySet::of(Networks::of(std::move(ranges)).ranges(), SIZE_MAX);
   }
   bins.assign(both.begin(), both.end());
+}
+
+std::vector<Share> shares_of(const Finding& scan) {
+  std::vector<Share> shares;
+  for (StoredShare& it : wire::decode<std::vector<StoredShare>>(scan.parts))
+    shares.push_back({it.source, it.fibres, it.flows, it.habit, std::move(it.bins)});
+  return shares;
 }
 
 // Monitors share out the hosts of a network, but not the ports of a host.
@@ -151,7 +179,7 @@ std::optional<Finding> scan_if_wide(const Subject& target, std::span<const Share
 }
 
 std::optional<Finding> scan_without(const Finding& scan, const Networks& sources) {
-  const auto shares = wire::decode<std::vector<Share>>(scan.parts);
+  const std::vector<Share> shares = shares_of(scan);
   std::vector<const Share*> others;
   for (const Share& it : shares) {
     if (!sources.contains(it.source)) others.push_back(&it);

@@ -10,8 +10,18 @@
 
 namespace tidecp::findings {
 
+// The probes of one bin.
+struct Tries {
+  uint64_t all = 0;
+  uint64_t last_of_one_day = 0;  // Those that end a fibre which no other day has.
+
+  void add(const Tries& other) {
+    *this = {all + other.all, last_of_one_day + other.last_of_one_day};
+  }
+};
+
 // The probes that one source has sent to one target: a host, or one port of a network. Their labels
-// are the ports of the host, or the hosts of the network. Findings store it.
+// are the ports of the host, or the hosts of the network.
 struct Share {
   // How it returned to its targets. Irregular shares count only if the sources swap them.
   enum class Habit : uint8_t { kSingle, kRepeated, kIrregular };
@@ -21,12 +31,16 @@ struct Share {
   double flows = 0;
   Habit habit = Habit::kSingle;
   std::vector<std::pair<uint64_t, KeySet>> bins;  // Each with the labels that it was the first of.
+  Sums<uint64_t, Tries> tries;                    // By bin. Findings store all but these.
 
   static Share of(Key source, std::span<const Track* const> probes, Key Track::* label);
   void add(const Share& other);  // Of other fibres of the same source.
 };
 
 using Shares = std::map<Subject, Share>;
+
+// Those in a scan's `parts`, which it must have.
+std::vector<Share> shares_of(const Finding& scan);
 
 // Whether a fibre may be part of a share of a network, or else of a host's ports.
 bool may_be_of_share(const Track& track, bool is_of_network, const Terms& terms);

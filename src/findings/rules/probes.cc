@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "findings/rules/routine.h"
 #include "findings/sites.h"
 
 namespace tidecp::findings {
@@ -113,6 +114,24 @@ std::optional<Probes> widest_scan(const Subject& target,
 
 }  // namespace
 
+// Sources that draw their shares anew repeat no fibre, so their targets stand for those. Then none
+// of them may have joined since the first day, and no target counts as repeated if it came later.
+std::optional<uint64_t> repeated_pass(const Subject& target, const Probes& probes) {
+  if (probes.tries.values.empty()) return std::nullopt;
+  Fan fan{.width = probes.fibres};
+  for (const auto& [bin, tries] : probes.tries.values) {
+    fan.by_bin[{0, bin}] = tries.all;
+    fan.once_by_bin[{0, bin}] = tries.last_of_one_day;
+  }
+  if (const std::optional<uint64_t> first = repeated_pass(fan)) return first;
+  const uint64_t end_of_first_day = fan.by_bin.begin()->first.low + kPolicy.least_routine_seconds;
+  if (probes.last_start >= end_of_first_day || !is_redrawn(target, probes)) return std::nullopt;
+  fan.width = probes.labels.size();
+  fan.once_by_bin.clear();
+  for (const uint64_t bin : probes.first_bins) ++fan.once_by_bin[{0, bin}];
+  return repeated_pass(fan);
+}
+
 bool is_wide(const Probes& probes) { return probes.labels.size() >= kPolicy.distributed_targets; }
 
 // This costs one sort, where to add them in turn would copy the lists for each.
@@ -124,6 +143,8 @@ Probes Probes::of(std::span<const Share* const> shares) {
     all.fibres += share->fibres;
     all.most_of_one = std::max(all.most_of_one, share->fibres);
     all.flows += share->flows;
+    all.tries.add(share->tries);
+    all.last_start = std::max(all.last_start, share->bins.front().first);
     for (const auto& [bin, fresh] : share->bins) {
       const std::vector<Key> labels = keys_of(fresh.ranges(), share->fibres);
       all.fibres_by_bin[{0, bin}] += labels.size();
@@ -155,6 +176,8 @@ void Probes::add(const Probes& other) {
   fibres += other.fibres;
   most_of_one = std::max(most_of_one, other.most_of_one);
   flows += other.flows;
+  tries.add(other.tries);
+  last_start = std::max(last_start, other.last_start);
   std::ranges::copy(other.shares, std::back_inserter(shares));
   if (fibres > kPolicy.most_kept_probes) shares.clear();
   std::ranges::sort(shares, {}, &Share::source);

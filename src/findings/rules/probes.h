@@ -13,6 +13,8 @@ struct Probes {
   std::vector<uint64_t> first_bins;       // One for each label.
   std::map<Key, uint64_t> fibres_by_bin;  // Each bin, with the fibres that began in it.
   std::map<Key, uint64_t> most_by_bin;    // The most of those that one source has.
+  Sums<uint64_t, Tries> tries;            // By bin.
+  uint64_t last_start = 0;                // The first bin of the source that began last.
   uint64_t fibres = 0;
   uint64_t most_of_one = 0;  // The fibres of the source that has most.
   double flows = 0;
@@ -21,6 +23,9 @@ struct Probes {
   static Probes of(std::span<const Share* const> shares);
   void add(const Probes& other);
 };
+
+// The first bin of a pass that they have repeated. See repeated_pass().
+std::optional<uint64_t> repeated_pass(const Subject& target, const Probes& probes);
 
 // Whether they have as many targets as a scan.
 bool is_wide(const Probes& probes);

@@ -122,7 +122,10 @@ bool keeps_to_targets(const Finding& before, const Finding& now) {
   const auto next = std::ranges::upper_bound(now.hours, before.hours.back());
   if (next != now.hours.end() && next->low > before.hours.back().low + kPolicy.look_back_seconds)
     return false;
-  if (!has_most(before, now) || has_new_block(before, now)) return false;
+  const Networks joined = Networks::of(all_sources_of(before).left_of(sources_of(now).ranges()));
+  if (!has_most(before, now) || has_new_block(before, now) ||
+      joined.size() >= kPolicy.distributed_sources)
+    return false;
   const auto has_all = [&](auto labels_of) {
     return labels_of(before).left_of(labels_of(now).ranges()).empty();
   };
@@ -140,6 +143,7 @@ bool add_targets(std::span<const Finding* const> earlier, Finding& now) {
   for (const Finding* it : earlier)
     added = (of_ports ? all_ports_of(*it) : all_destinations_of(*it)).left_of(added);
   if (added.empty()) return false;
+  if (!is_of_one_source(now.kind)) return true;
   now.memory.added_by_bin[now.hours.back().low] +=
       keys_of(added, kPolicy.labels_of_precedent).size();
   const auto counts = std::views::values(now.memory.added_by_bin);

@@ -26,7 +26,8 @@ std::optional<uint64_t> earlier_pass(const Finding& before, const Finding& now,
 bool keeps_to_targets(const Finding& before, const Finding& now);
 
 // Notes in `added_by_bin` the targets of a scan that none of these had, even in expired bins. Once
-// they add up to enough for a new scan, it returns true and begins to count anew.
+// they add up to enough for a new scan, it returns true and begins to count anew. A distributed
+// scan has no such memory, so any one is enough.
 bool add_targets(std::span<const Finding* const> earlier, Finding& now);
 
 // What is left of `before.added_by_bin` in the window of its next revision.

@@ -87,7 +87,7 @@ bool has_fewer_flows(const Finding& scan, const Finding& other) {
 // The labels that each source of a distributed scan has tried, if the scan knows them.
 std::map<Key, Networks> labels_by_source(const Finding& scan) {
   std::map<Key, Networks> labels;
-  if (scan.kind != Kind::kDistributedScan || scan.parts.empty()) return labels;
+  if (scan.parts.empty()) return labels;
   for (const Share& share : shares_of(scan)) {
     std::vector<KeyRange> ranges;
     for (const KeySet& it : std::views::values(share.bins))
