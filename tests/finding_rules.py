@@ -158,6 +158,25 @@ def is_polled(bins: dict[int, int], port: int) -> bool:
     return len(polls) >= 2 if port in MONITORING else len(polls) >= 11 and fmean(polls) >= 1.5
 
 
+def is_outgrown(bins: dict[int, int]) -> bool:
+    """Whether a fibre began as a probe, and is now too heavy for one."""
+    return bins[min(bins)] <= 8 < fmean(bins.values())
+
+
+def flows_as_probes(cells: Cells, fibres: list[Fibre]) -> int:
+    every = [cells[it] for it in fibres]
+    return sum(bins[min(bins)] * len(bins) if is_outgrown(bins) else sum(bins.values()) for bins in every)
+
+
+def is_job(bins: dict[int, int]) -> bool:
+    """Whether it has several flows at a time from the start, day after day."""
+    starts = [min(bins)]
+    for hour in sorted(bins):
+        starts += [hour] if hour >= starts[-1] + 20 * 3600 else []
+    busy = [sum(bins[it] for it in bins if start <= it <= start + 6 * 3600) >= 4 for start in starts]
+    return busy[0] and sum(busy) >= (2 if bins[min(bins)] >= 4 else 3)
+
+
 def peak(values: Iterable[int]) -> int:
     return max(Counter(values).values(), default=0)
 
@@ -216,7 +235,7 @@ def scattered_ports(cells: Cells, own: list[Fibre], probes: list[Fibre]) -> set[
     most = 0.75 * fibres
     groups: dict[object, dict[int, int]] = defaultdict(dict)
     for fan in grouped(sorted(probes, key=lambda it: it[2]), lambda it: it[2]):
-        flows = figures(cells, fan).flows / sum(len(cells[it]) for it in fan)
+        flows = flows_as_probes(cells, fan) / sum(len(cells[it]) for it in fan)
         is_slow = max(Counter(min(cells[it]) for it in fan).values()) < 16
         if len(fan) < max(len(victims) + 8, most if is_slow and flows > 1.25 and not is_even(cells, fan) else 0):
             continue
@@ -237,9 +256,23 @@ def scattered_ports(cells: Cells, own: list[Fibre], probes: list[Fibre]) -> set[
 
 
 def host_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]:
-    """Likewise."""
-    swept = {}
+    """Likewise. Probes count as they began, if they then filled a block or were even."""
     probes = [it for it in own if is_probe(cells[it], it[2])]
+    scan, aimed = sweeps(cells, own, probes)
+    first = sweeps(cells, own, probes + [it for it in own if is_outgrown(cells[it])])
+    ports = {
+        fan[0][2]
+        for fan in grouped(first[0], lambda it: it[2])
+        if peak(it[1] >> 8 for it in fan) >= 64 or (is_even(cells, fan) and fan[0][2] not in MONITORING)
+    }
+    if not any(it[2] in ports and is_outgrown(cells[it]) for it in first[0]):
+        return scan, aimed
+    scan, aimed = ([*{*now, *(it for it in then if it[2] in ports)}] for now, then in zip((scan, aimed), first, strict=True))
+    return scan, aimed
+
+
+def sweeps(cells: Cells, own: list[Fibre], probes: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]:
+    swept = {}
     scattered = scattered_ports(cells, own, probes)
     for fan in grouped(probes, lambda it: it[2]):
         blocks = {block for block, hosts in Counter(it[1] >> 8 for it in fan).items() if hosts >= 64}
@@ -249,7 +282,7 @@ def host_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]
             blocks |= {it[1] >> 8 for it in own} if len(others) >= 64 else beside
         swept[fan[0][2]] = blocks
     aimed = [it for it in own if it[1] >> 8 in swept.get(it[2], ())]
-    return [it for it in aimed if is_probe(cells[it], it[2])], aimed
+    return [*{*aimed} & {*probes}], aimed
 
 
 def with_attacks(cells: Cells, kind: str, scan: list[Fibre], aimed: list[Fibre]) -> list[Fibre]:
@@ -270,13 +303,15 @@ def usual_fibres(cells: Cells, scan: list[Fibre]) -> list[Fibre]:
 
 
 def is_share(cells: Cells, part: list[Fibre]) -> bool:
-    is_poll = figures(cells, part).flows >= 4 * sum(len(cells[it]) for it in part)
+    is_poll = flows_as_probes(cells, part) >= 4 * sum(len(cells[it]) for it in part)
     return fresh_share(cells, part) >= 0.8 or ((is_scanlike(cells, part) or is_even(cells, part)) and not is_poll)
 
 
 def shares(cells: Cells, own: list[Fibre]) -> dict[tuple[int, ...], list[Fibre]]:
     """By target: a host, or a network with its size and a port."""
     probes = [it for it in own if is_probe(cells[it], it[2])]
+    outgrown = [it for it in own if is_outgrown(cells[it]) and it[2] not in MONITORING]
+    probes += [it for it in outgrown if not is_polled(cells[it], it[2]) and not is_job(cells[it])]
     found: dict[tuple[int, ...], list[Fibre]] = {
         (fan[0][1],): fan
         for fan in grouped(probes, lambda it: it[1])
@@ -444,7 +479,7 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
         for target, part in shares(cells, own).items():
             by_target[target].append(part)
 
-    scanned = set[Fibre]().union(*found.values())
+    scanned = {it for kind, scan in found.items() for it in scan if kind[0] == "port_scan" or not is_outgrown(cells[it])}
     found = {subject: with_attacks(cells, subject[0], scan, aimed[subject]) for subject, scan in found.items()}
     scanned &= set[Fibre]().union(*(usual_fibres(cells, scan) for scan in found.values()))
     steady = callers(cells, fibres, lambda it: not is_good(it[1]))

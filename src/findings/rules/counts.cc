@@ -80,6 +80,7 @@ void SourceCounts::add(const SourceCounts& other) {
   for (const auto& [site, count] : other.fibres_by_site) fibres_by_site[site] += count;
   for (const auto& [destination, fan] : other.by_destination) by_destination[destination].add(fan);
   for (const auto& [port, fan] : other.by_port) by_port[port].add(fan);
+  for (const auto& [port, fan] : other.outgrown_by_port) outgrown_by_port[port].add(fan);
 }
 
 void Busiest::add(double more) {

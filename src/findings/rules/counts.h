@@ -73,6 +73,7 @@ struct SourceCounts {
   std::map<uint64_t, uint64_t> fibres_by_site;
   std::map<Key, Fan> by_destination;
   std::map<Key, Fan> by_port;
+  std::map<Key, Fan> outgrown_by_port;  // See is_outgrown(). Only if no labels are kept.
 
   void add(const SourceCounts& other);
 };

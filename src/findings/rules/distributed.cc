@@ -46,6 +46,11 @@ Finding describe(const Subject& target, const Probes& probes) {
                   .target = target,
                   .scanners = KeySet::of(probes.sources)};
   finding.standing.is_provisional = may_be_clients(target, probes);
+  // Guesses after the probes keep it listed no longer than if they had come in a later batch.
+  const auto by_bin = probes.tries.values | std::views::reverse;
+  const auto matched =
+      std::ranges::find_if(by_bin, [](const auto& it) { return it.second.light > 0; });
+  if (matched != by_bin.begin()) finding.standing.matched_bin = matched->first;
   std::vector<StoredShare> stored;
   for (const Share& it : probes.shares)
     stored.push_back({it.source, it.fibres, it.flows, it.habit, it.bins});
@@ -74,9 +79,11 @@ Share Share::of(Key source, std::span<const Track* const> probes, Key Track::* l
   std::map<uint64_t, std::vector<Key>> fresh;
   for (const Track* track : probes) {
     share.flows += track->flows();
+    const bool is_light = track->flows() <= kPolicy.most_flows_per_cell * track->beats.size();
     for (const Beat& beat : track->beats) {
       fresh.try_emplace(beat.bin);
-      ++share.tries.values[beat.bin].all;
+      const bool is_first = beat.bin == track->beats.front().bin;
+      share.tries.values[beat.bin].add({.all = 1, .light = is_light || is_first ? 1U : 0U});
     }
     const uint64_t last = track->beats.back().bin;
     if (last - track->beats.front().bin < kPolicy.least_routine_seconds)
@@ -113,6 +120,8 @@ std::vector<Share> shares_of(const Finding& scan) {
 
 // Monitors share out the hosts of a network, but not the ports of a host.
 bool may_be_of_share(const Track& track, bool is_of_network, const Terms& terms) {
+  if (is_outgrown(track.beats, track.port, terms))
+    return likeness_of(track.beats, track.port, terms) == Likeness::kNone;
   return is_probe(track.beats, track.port, terms.retained_bins) &&
          !(is_of_network &&
            is_polled(track.beats, track.port, terms.retained_bins, terms.bin_seconds));

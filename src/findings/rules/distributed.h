@@ -14,9 +14,10 @@ namespace tidecp::findings {
 struct Tries {
   uint64_t all = 0;
   uint64_t last_of_one_day = 0;  // Those that end a fibre which no other day has.
+  uint64_t light = 0;            // Those of light fibres, and the first of each heavy one.
 
   void add(const Tries& other) {
-    *this = {all + other.all, last_of_one_day + other.last_of_one_day};
+    *this = {all + other.all, last_of_one_day + other.last_of_one_day, light + other.light};
   }
 };
 

@@ -14,6 +14,15 @@ Likeness likeness_of(std::span<const Beat> beats, Key port, const Terms& terms) 
   return is_job(beats) ? Likeness::kJob : Likeness::kNone;
 }
 
+bool is_outgrown(std::span<const Beat> beats, Key port, const Terms& terms) {
+  if (beats.front().flows > kPolicy.most_flows_per_cell ||
+      flows_of(beats) <= kPolicy.most_flows_per_cell * beats.size()) {
+    return false;
+  }
+  return terms.retained_bins == 0 || beats.front().bin > terms.oldest_bin ||
+         !is_polled(beats, port, terms.retained_bins, terms.bin_seconds);
+}
+
 void Likenesses::add(const Likenesses& other) {
   std::ranges::transform(fibres, other.fibres, fibres.begin(), std::plus());
 }

@@ -28,4 +28,8 @@ struct Likenesses {
 // Lowers the score to a routine's, and says why in the reason.
 void mark_as_like(Finding& scan, Likeness likeness);
 
+// Whether a fibre began as a probe and has become too heavy for one, as when a password is guessed.
+// A poller's first bin in the window need not be its beginning.
+bool is_outgrown(std::span<const Beat> beats, Key port, const Terms& terms);
+
 }  // namespace tidecp::findings

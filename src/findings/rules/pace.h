@@ -50,8 +50,18 @@ double bits_of_counts(double level, double variance);
 // For Caller::bins.
 KeySet bins_of(std::span<const Beat> beats, uint64_t bin_seconds);
 
-inline bool is_light(const Fibre& fibre) {
-  return fibre.flows <= kPolicy.most_flows_per_cell * static_cast<uint32_t>(fibre.beats.size());
+// Whether it is light, or began so.
+inline bool may_be_probe(const Fibre& fibre) {
+  return (int{fibre.flows <=
+              kPolicy.most_flows_per_cell * static_cast<uint32_t>(fibre.beats.size())} |
+          int{fibre.beats.front().flows <= kPolicy.most_flows_per_cell}) != 0;
+}
+
+// Its flows, or if it is heavy, those that it would have had at the pace of its first bin.
+inline double flows_as_probe(std::span<const Beat> beats) {
+  const double flows = flows_of(beats);
+  return flows <= kPolicy.most_flows_per_cell * beats.size() ? flows
+                                                             : beats.front().flows * beats.size();
 }
 
 // Whether it could be part of a scan: it is light, and is not a monitor's.

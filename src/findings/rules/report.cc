@@ -9,6 +9,8 @@ namespace tidecp::findings {
 void Scans::add(Scans other) {
   std::ranges::move(other.found, std::back_inserter(found));
   std::ranges::move(other.crowded_out, std::back_inserter(crowded_out));
+  if (lapsed.size() < kPolicy.most_current)
+    std::ranges::move(other.lapsed, std::back_inserter(lapsed));
   if (found.size() <= 2 * kPolicy.most_current) return;
   std::vector<const Packed*> ranked(found.size());
   std::ranges::transform(found, ranked.begin(), [](const Packed& it) { return &it; });

@@ -37,6 +37,7 @@ struct Terms {
 struct Scans {
   std::vector<Packed> found;
   std::vector<Subject> crowded_out;  // Further ones, which would get no place in the book.
+  std::vector<Packed> lapsed;        // See judge_lapsed(). hold_scans() takes them out.
 
   void add(Scans other);
 };

@@ -337,6 +337,38 @@ Targets judge(Key source, const Tally& tally) {
   return targets;
 }
 
+// A client's first calls to scattered hosts are left out. They would only get a low score.
+Targets judge_lapsed(Key source, const Tally& tally) {
+  if (tally.counts.outgrown_by_port.empty()) return {};
+  Tally at_first{.counts = tally.counts, .busiest = tally.busiest};
+  for (const auto& [port, fan] : tally.counts.outgrown_by_port)
+    at_first.counts.by_port[port].add(fan);
+  Targets lapsed{.ports = judge(source, at_first).ports};
+  std::erase_if(lapsed.ports, [&](const auto& it) {
+    const auto& on_port = *at_first.counts.by_port.find(it.first);
+    return !is_dense(on_port.second) && !is_plain_scan(on_port);
+  });
+  const bool has_outgrown = std::ranges::any_of(std::views::keys(lapsed.ports), [&](Key port) {
+    return tally.counts.outgrown_by_port.contains(port);
+  });
+  return has_outgrown ? lapsed : Targets();
+}
+
+Packed describe_lapsed(Key source, const Targets& targets, const Tally& tally) {
+  Finding scan = host_scan(source, targets, tally);
+  for (const auto& [port, fan] : tally.counts.by_port) {
+    for (const Fan::Spread& spread : std::views::values(fan.by_site)) {
+      for (const auto& [bin, counts] : spread.passes.by_bin) {
+        if (counts.fresh > 0)
+          scan.standing.matched_bin = std::max(scan.standing.matched_bin, std::optional(bin));
+      }
+    }
+  }
+  if (scan.memory.uncounted)
+    std::erase_if(*scan.memory.uncounted, std::mem_fn(&Uncounted::began_as_probe));
+  return Packed::of(scan);
+}
+
 Targets still_wide(const Targets& listed, const Tally& tally) {
   Targets targets;
   for (const auto& [host, fan] : tally.counts.by_destination) {

@@ -11,6 +11,13 @@ bool is_undecided(const Targets& targets, const Tally& tally);
 // Those of a source's fans that meet the rule of a scan.
 Targets judge(Key source, const Tally& tally);
 
+// The targets of a host scan whose probes met the rule before later calls made them heavy. Some
+// survey would have listed it, had the bins come one by one.
+Targets judge_lapsed(Key source, const Tally& tally);
+
+// That scan, as held.h takes it.
+Packed describe_lapsed(Key source, const Targets& targets, const Tally& tally);
+
 // Those of a scan's targets that are still as wide as a rule demands. The tally is of all of them.
 Targets still_wide(const Targets& listed, const Tally& tally);
 

@@ -694,9 +694,10 @@ TEST(Held, AScanOfAnEarlierReleaseIsProvisionalUntilItHasMetTodaysRule) {
       if (meets_rule) watch.add({});
       watch.add(cover(shape, 1));
       EXPECT_THAT(watch.ends(), ElementsAre());
-      EXPECT_EQ(watch.first().standing.is_provisional, !meets_rule);
-      EXPECT_EQ(watch.first().looks_like == Likeness::kNone,
-                meets_rule || shape == Shape::kFewPorts);
+      // The first bins of these shares meet the rule at any later survey.
+      const bool has_met = meets_rule || shape == Shape::kSharedHosts;
+      EXPECT_EQ(watch.first().standing.is_provisional, !has_met);
+      EXPECT_EQ(watch.first().looks_like == Likeness::kNone, has_met || shape == Shape::kFewPorts);
     }
   }
 }

@@ -87,7 +87,7 @@ bool has_fewer_flows(const Finding& scan, const Finding& other) {
 // The labels that each source of a distributed scan has tried, if the scan knows them.
 std::map<Key, Networks> labels_by_source(const Finding& scan) {
   std::map<Key, Networks> labels;
-  if (scan.parts.empty()) return labels;
+  if (scan.kind != Kind::kDistributedScan || scan.parts.empty()) return labels;
   for (const Share& share : shares_of(scan)) {
     std::vector<KeyRange> ranges;
     for (const KeySet& it : std::views::values(share.bins))
@@ -220,13 +220,36 @@ std::vector<Missing> missing_scans(const Book& book, const Scope& scope, const S
   return missing;
 }
 
+// Those that the book does not hold yet.
+std::vector<Missing> missing_lapsed(const Book& book, Scans& scans) {
+  absl::flat_hash_map<Subject, Missing> missing;
+  for (const Packed& it : std::exchange(scans.lapsed, {})) missing[it.subject()] = {it};
+  if (missing.empty()) return {};
+  for (const Packed& it : scans.found) {
+    if (const auto own = missing.find(it.subject()); own != missing.end()) own->second.found = it;
+  }
+  for (const Packed& it : book.current()) {
+    const auto own = it.kind == Kind::kHostScan ? missing.find(it.subject()) : missing.end();
+    if (own == missing.end()) continue;
+    const Finding listed = it.unpack();
+    const Finding lapsed = own->second.listed.unpack();
+    if (!lacks_any(listed, lapsed) && matched_bin(listed) >= matched_bin(lapsed))
+      missing.erase(own);
+  }
+  const auto all = std::views::values(missing);
+  std::vector<Missing> sorted(all.begin(), all.end());
+  std::ranges::sort(sorted, {}, [](const Missing& it) { return it.listed.subject(); });
+  return sorted;
+}
+
 // Lowers a scan's score if all of its ports look ordinary. If only those that are held do, they add
 // nothing to it.
 void weigh(Finding& scan, const Tally& tally, const Hold& hold) {
   Likenesses ports;
   bool are_ordinary = true;
+  const bool has_found = hold.found && phase_of(*hold.found) != Phase::kOrdinary;
   for (const auto& [port, fan] : tally.counts.by_port) {
-    if (hold.found_targets.ports.contains(port)) continue;
+    if (has_found && hold.found_targets.ports.contains(port)) continue;
     if (hold.is_provisional(port)) scan.memory.provisional_ports.push_back(port);
     const Likeness likeness = likeness_of(port, fan, hold.is_provisional(port));
     are_ordinary &= likeness != Likeness::kNone;
@@ -234,7 +257,7 @@ void weigh(Finding& scan, const Tally& tally, const Hold& hold) {
   }
   if (!are_ordinary) return;
   const Likeness likeness = ports.of_most(1);
-  if (!hold.found) {
+  if (!has_found) {
     mark_as_like(scan, likeness);
   } else if (likeness != Likeness::kNone) {
     scan.score = hold.found->score;
@@ -406,39 +429,10 @@ std::optional<Standing> standing_of(const Finding& scan, const Hold& hold) {
   return Standing{is_provisional, matched};
 }
 
-}  // namespace
-
-void Recounts::forget(Team& team, const tensor::Cells* changes) {
-  std::vector<Key> sources;
-  for (const Subject& it : std::views::keys(by_subject)) sources.push_back(it.host);
-  sources = team.agree(sources);
-  if (sources.empty()) return;
-  if (changes != nullptr) {
-    const Networks named = Networks::of({}, keys_named(*changes, kSrc));
-    std::erase_if(sources, [&](Key it) { return !named.contains(it); });
-  }
-  for (const std::vector<Key>& changed : team.gather(sources)) {
-    for (const Key source : changed) {
-      for (const Kind kind : {Kind::kPortScan, Kind::kHostScan}) by_subject.erase({kind, source});
-    }
-  }
-}
-
-void Recounts::fit(size_t room) {
-  std::erase_if(by_subject, [&](const auto& it) {
-    const auto& [listed, found, oldest_bin, result] = it.second;
-    const size_t bytes =
-        sizeof it + listed.bytes() + (found ? found->bytes() : 0) + (result ? result->bytes() : 0);
-    if (bytes > room) return true;
-    room -= bytes;
-    return false;
-  });
-}
-
-void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
-                Scans& scans, Recounts& recounts) {
+// Collective. Puts the root's missing scans among its `scans`.
+void recount(Team& team, const SourceCounter& counter, std::vector<Missing> missing, Scans& scans,
+             Recounts& recounts) {
   auto last = std::exchange(recounts.by_subject, {});
-  std::vector missing = team.is_root() ? missing_scans(book, scope, scans) : std::vector<Missing>();
   if (team.agree(missing.empty())) return;
   const uint64_t oldest = oldest_bin(team, counter.reader().store);
   Scans recounted;
@@ -481,6 +475,44 @@ void hold_scans(Team& team, const SourceCounter& counter, const Book& book, cons
   recounts.fit(counter.reader().terms.bytes_of_one_use());
   std::erase_if(scans.found, [&](const Packed& it) { return subjects.contains(it.subject()); });
   scans.add(std::move(recounted));
+}
+
+}  // namespace
+
+void Recounts::forget(Team& team, const tensor::Cells* changes) {
+  std::vector<Key> sources;
+  for (const Subject& it : std::views::keys(by_subject)) sources.push_back(it.host);
+  sources = team.agree(sources);
+  if (sources.empty()) return;
+  if (changes != nullptr) {
+    const Networks named = Networks::of({}, keys_named(*changes, kSrc));
+    std::erase_if(sources, [&](Key it) { return !named.contains(it); });
+  }
+  for (const std::vector<Key>& changed : team.gather(sources)) {
+    for (const Key source : changed) {
+      for (const Kind kind : {Kind::kPortScan, Kind::kHostScan}) by_subject.erase({kind, source});
+    }
+  }
+}
+
+void Recounts::fit(size_t room) {
+  std::erase_if(by_subject, [&](const auto& it) {
+    const auto& [listed, found, oldest_bin, result] = it.second;
+    const size_t bytes =
+        sizeof it + listed.bytes() + (found ? found->bytes() : 0) + (result ? result->bytes() : 0);
+    if (bytes > room) return true;
+    room -= bytes;
+    return false;
+  });
+}
+
+void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
+                Scans& scans, Recounts& recounts) {
+  const std::vector<Missing> none;
+  Recounts of_lapsed;
+  recount(team, counter, team.is_root() ? missing_lapsed(book, scans) : none, scans, of_lapsed);
+  recount(team, counter, team.is_root() ? missing_scans(book, scope, scans) : none, scans,
+          recounts);
 }
 
 ByHost<Addresses> held_addresses(Team& team, const FibreReader& reader, const BusyHosts& busy,

@@ -35,7 +35,8 @@ struct Recounts {
 };
 
 // Collective. Adds to the root's `scans` those of its book that are in scope, missing, and held.
-// One that was found in part gets its other sources and targets back, and its hold begins anew.
+// So are the lapsed ones, as if they were listed. One that was found in part gets its other sources
+// and targets back, and its hold begins anew.
 void hold_scans(Team& team, const SourceCounter& counter, const Book& book, const Scope& scope,
                 Scans& scans, Recounts& recounts);
 

@@ -22,6 +22,7 @@ Leads leads_for(std::span<const Subject> targets, const Leads& leads) {
 void Probing::add(const Probing& other) {
   share.add(other.share);
   passes.add(other.passes);
+  flows += other.flows;
 }
 
 void follow(const Leads& leads, const Bundle& bundle, const Terms& terms, Probings& probings) {
@@ -33,7 +34,7 @@ void follow(const Leads& leads, const Bundle& bundle, const Terms& terms, Probin
   for (size_t i = 0; i < hosts.size(); ++i) {
     const Fibre& fibre = bundle.fibres[i];
     const Key port = bundle.port_of(fibre);
-    if (!is_light(fibre)) continue;
+    if (!may_be_probe(fibre)) continue;
     if (has_scopes && terms.known_good.covers(bundle.source, hosts[i], port)) continue;
     const auto offer = [&](const Subject& target) {
       if (!leads.contains(target)) return;
@@ -49,7 +50,10 @@ void follow(const Leads& leads, const Bundle& bundle, const Terms& terms, Probin
     Probing& probing = probings.values[target];
     probing.share.add(
         Share::of(bundle.source, probes, target.is_network() ? &Track::destination : &Track::port));
-    for (const Track* it : probes) probing.passes.add_target(it->beats);
+    for (const Track* it : probes) {
+      probing.passes.add_target(it->beats);
+      probing.flows += flows_as_probe(it->beats);
+    }
   }
 }
 
@@ -75,7 +79,7 @@ Shares shares_among(Key source, const Leads& leads, const Probings& probings) {
   };
   std::set<std::pair<uint64_t, uint64_t>> with_narrow_share;
   for (const auto& [target, probing] : probings.values) {
-    const auto habit = habit_of(probing.passes, probing.share.flows);
+    const auto habit = habit_of(probing.passes, probing.flows);
     if (!habit || probing.share.fibres < leads.at(target).least) continue;
     shares.emplace(target, probing.share).first->second.habit = *habit;
     if (target.port.high == kPolicy.regions.front().host_bits)

@@ -18,6 +18,7 @@ Leads leads_for(std::span<const Subject> targets, const Leads& leads);
 struct Probing {
   Share share;
   Passes passes;
+  double flows = 0;  // See flows_as_probe().
 
   void add(const Probing& other);
 };

@@ -14,7 +14,7 @@ constexpr uint64_t kFewestOnPort = std::min(kNarrow.least_hosts, kPolicy.hosts_o
 
 uint32_t weight_of(const Fibre& fibre) {
   const uint32_t first = static_cast<uint32_t>(std::min(fibre.beats.front().flows, 255.0)) % 4;
-  return std::max(first, 4U * !is_light(fibre));
+  return std::max(first, 4U * !may_be_probe(fibre));
 }
 
 bool stands_out(const Bundle& bundle, uint32_t widest, size_t all, double share, uint64_t least) {

@@ -54,7 +54,7 @@ void add_leading_hosts(const Outline& outline, std::vector<Aim>& aims) {
 }
 
 // Of a source that is not shared. Nothing if it takes a whole counter to decide.
-std::optional<std::vector<Packed>> scans_of(const SourceCounter& counter, const Part& part) {
+std::optional<Scans> scans_of(const SourceCounter& counter, const Part& part) {
   Nomination named = counter.nominate(part);
   if (!named.is_complete()) {
     SoloTeam alone;
@@ -69,13 +69,15 @@ std::optional<std::vector<Packed>> scans_of(const SourceCounter& counter, const 
     named.aims.resize(std::min(named.aims.size(), kPolicy.most_aims));
   }
   Targets targets = targets_of(part.source, named.outline, named.aims);
-  if (!targets.empty()) {
-    const Tally tally = counter.count(part, targets, Keep::kNone);
-    if (is_undecided(targets, tally)) return std::nullopt;
-    targets = judge(part.source, tally);
-  }
-  if (targets.empty()) return std::vector<Packed>();
-  return describe_scans(part.source, targets, counter.count(part, targets, Keep::kAll));
+  Scans scans;
+  if (targets.empty()) return scans;
+  const Tally tally = counter.count(part, targets, Keep::kNone);
+  if (is_undecided(targets, tally)) return std::nullopt;
+  if (targets = judge(part.source, tally); !targets.empty())
+    scans.found = describe_scans(part.source, targets, counter.count(part, targets, Keep::kAll));
+  if (targets = judge_lapsed(part.source, tally); !targets.empty())
+    scans.lapsed = {describe_lapsed(part.source, targets, counter.count_lapsed(part, targets))};
+  return scans;
 }
 
 }  // namespace
@@ -85,11 +87,11 @@ void ScanSurvey::add_own(const SourceCounter& counter, std::span<const Part> par
   constexpr size_t kAtOnce = 1 << 14;
   std::vector<Part> undecided;
   for (size_t first = 0; first < parts.size(); first += kAtOnce) {
-    std::vector<std::optional<std::vector<Packed>>> found(std::min(kAtOnce, parts.size() - first));
+    std::vector<std::optional<Scans>> found(std::min(kAtOnce, parts.size() - first));
     parallel_for(found.size(),
                  [&](size_t i, int /*slot*/) { found[i] = scans_of(counter, parts[first + i]); });
-    for (size_t i = first; std::optional<std::vector<Packed>> & it : found) {
-      it ? scans_.add({*std::move(it)}) : undecided.push_back(parts[i]);
+    for (size_t i = first; std::optional<Scans> & it : found) {
+      it ? scans_.add(*std::move(it)) : undecided.push_back(parts[i]);
       ++i;
     }
   }
@@ -108,7 +110,8 @@ void ScanSurvey::abandon(const Part& part) {
 }
 
 void ScanSurvey::forget(const Networks& sources) {
-  std::erase_if(scans_.found, [&](const Packed& it) { return it.has_source_among(sources); });
+  for (std::vector<Packed>* scans : {&scans_.found, &scans_.lapsed})
+    std::erase_if(*scans, [&](const Packed& it) { return it.has_source_among(sources); });
   std::erase_if(shared_, [&](const auto& it) { return sources.contains(it.first); });
 }
 
@@ -159,7 +162,7 @@ bool ScanSurvey::amend(const SourceCounter& counter, Key source,
                 [&](const auto& it) { return std::ranges::binary_search(aims, it.first); });
   named.add({std::move(aims)});
   known.amended += gains.size();
-  known.counts = known.labels = {};
+  known.counts = known.labels = known.lapsed = {};
   return true;
 }
 
@@ -329,12 +332,23 @@ ScanSurvey::Result ScanSurvey::finish(Team& team, const SourceCounter& counter) 
   if (wide.empty()) return result;
 
   std::map<Key, Targets> scanned;
+  std::map<Key, Targets> lapsed;
   for (const auto& [source, tally] : count(wide, Keep::kNone).values) {
     if (Targets targets = judge(source, tally); !targets.empty())
       scanned[source] = std::move(targets);
+    if (Targets targets = judge_lapsed(source, tally); !targets.empty())
+      lapsed[source] = std::move(targets);
   }
-  for (const auto& [source, tally] : count(team.agree(scanned), Keep::kAll).values)
+  std::tie(scanned, lapsed) = team.agree(std::pair(scanned, lapsed));
+  for (const auto& [source, tally] : count(scanned, Keep::kAll).values)
     result.scans.add({describe_scans(source, scanned.at(source), tally)});
+  const auto count_lapsed = [&](Shared& source, const Targets& targets) {
+    if (const uint64_t asked = checksum(wire::encode(targets)); source.lapsed.targets != asked)
+      source.lapsed = {asked, counter.count_lapsed(source.part, targets)};
+    return source.lapsed.tally;
+  };
+  for (const auto& [source, tally] : answer<Tally>(team, lapsed, count_lapsed).values)
+    result.scans.lapsed.push_back(describe_lapsed(source, lapsed.at(source), tally));
   return result;
 }
 

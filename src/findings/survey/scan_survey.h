@@ -61,6 +61,7 @@ class ScanSurvey {
     size_t amended = 0;                         // Fibres, since the nomination was made.
     Memo counts;
     Memo labels;
+    Memo lapsed;
   };
 
   using Aims = std::map<Key, std::vector<Aim>>;  // By source.

@@ -14,7 +14,7 @@ void Screen::count_blocks(const Bundle& bundle, std::span<const Neighbourhood> n
   for (size_t i = 0; i < fibres.size(); ++i) {
     const uint64_t key = uint64_t{fibres[i].port} << 16 | std::bit_cast<uint16_t>(near[i]);
     uint8_t& hosts = blocks[key * 0x9e3779b97f4a7c15 >> shift];
-    is_dense |= (hosts += uint8_t{is_light(fibres[i])}) >= kPolicy.hosts_in_network;
+    is_dense |= (hosts += uint8_t{may_be_probe(fibres[i])}) >= kPolicy.hosts_in_network;
   }
   open_.may_scan |= is_dense;
 }

@@ -81,9 +81,10 @@ class Tallier {
   void add_on_port(Key source, Endpoint end, const Fibre& fibre) {
     const auto [host, port] = end;
     const bool is_light = is_probe(fibre.beats, port, terms_.retained_bins);
-    if (!(is_held_ ? is_held_(host, port, fibre.beats) : is_light))
+    const bool counts = is_held_ ? is_held_(host, port, fibre.beats) : is_light;
+    if (!counts && (keep_ == Keep::kAll || !is_outgrown(fibre.beats, port, terms_)))
       return leave_out(tally_.heavy_on_ports, targets_.ports.size(), end, fibre);
-    Fan& fan = tally_.counts.by_port[port];
+    Fan& fan = (counts ? tally_.counts.by_port : tally_.counts.outgrown_by_port)[port];
     add_to(fan, fibre, host, hosts_);
     if (is_held_)
       fan.likenesses.add(is_light ? Likeness::kNone : likeness_of(fibre.beats, port, terms_));
@@ -91,7 +92,7 @@ class Tallier {
       tally_.add_hosts(sorted(std::exchange(hosts_, {})));
     Fan::Spread& spread = fan.by_site[site_of(source, host)];
     ++spread.hosts;
-    spread.flows += fibre.flows;
+    spread.flows += flows_as_probe(fibre.beats);
     spread.least_hash = std::min(spread.least_hash, hash(host));
     spread.passes.add_target(fibre.beats);
     if (const uint64_t circle = circle_of(source, host); busy_.contains(fibre.host, circle)) {
@@ -210,6 +211,12 @@ Widths SourceCounter::measure_few(const Part& part, std::span<const Aim> aims) c
     gauge.add(slot, sightings_of(it, it.hosts(), terms_));
   });
   return gauge.sum();
+}
+
+Tally SourceCounter::count_lapsed(const Part& part, const Targets& targets) const {
+  return count(part, targets, Keep::kAll, [&](Key /*host*/, Key port, std::span<const Beat> beats) {
+    return is_probe(beats, port, terms_.retained_bins) || is_outgrown(beats, port, terms_);
+  });
 }
 
 Tally SourceCounter::count(const Part& part, const Targets& targets, Keep keep,

@@ -85,6 +85,9 @@ class SourceCounter {
   Tally count(const Part& part, const Targets& targets, Keep keep,
               const IsHeld& is_held = {}) const;
 
+  // For describe_lapsed().
+  Tally count_lapsed(const Part& part, const Targets& targets) const;
+
  private:
   const FibreReader& reader_;
   const BusyHosts& busy_;

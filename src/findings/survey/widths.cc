@@ -46,7 +46,7 @@ std::vector<Sighting> sightings_of(const Bundle& bundle, std::span<const Key> ho
       const auto middle = static_cast<int64_t>(beat.bin + terms.bin_seconds / 2);
       bins |= 1U << static_cast<uint64_t>(static_cast<int64_t>(middle * bins_in_second)) % 32;
     }
-    sightings.push_back({hosts[i], static_cast<uint32_t>(port.low), bins, is_light(fibre)});
+    sightings.push_back({hosts[i], static_cast<uint32_t>(port.low), bins, may_be_probe(fibre)});
   }
   return sightings;
 }
