@@ -267,7 +267,9 @@ def host_scan(cells: Cells, own: list[Fibre]) -> tuple[list[Fibre], list[Fibre]]
     }
     if not any(it[2] in ports and is_outgrown(cells[it]) for it in first[0]):
         return scan, aimed
-    scan, aimed = ([*{*now, *(it for it in then if it[2] in ports)}] for now, then in zip((scan, aimed), first, strict=True))
+    scan, aimed = (
+        [*{*now, *(it for it in then if it[2] in ports)}] for now, then in zip((scan, aimed), first, strict=True)
+    )
     return scan, aimed
 
 
@@ -479,7 +481,9 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
         for target, part in shares(cells, own).items():
             by_target[target].append(part)
 
-    scanned = {it for kind, scan in found.items() for it in scan if kind[0] == "port_scan" or not is_outgrown(cells[it])}
+    scanned = {
+        it for kind, scan in found.items() for it in scan if kind[0] == "port_scan" or not is_outgrown(cells[it])
+    }
     found = {subject: with_attacks(cells, subject[0], scan, aimed[subject]) for subject, scan in found.items()}
     scanned &= set[Fibre]().union(*(usual_fibres(cells, scan) for scan in found.values()))
     steady = callers(cells, fibres, lambda it: not is_good(it[1]))
