@@ -1,5 +1,7 @@
 # Sending a team's small message again
 
+[Receipts](receipts.md) have since replaced this.
+
 ## The problem
 
 `Links.AWideClusterFindsLossyLinksThatItDoesNotSample` failed with a wait of 25 s against its 15. No change to the network had caused that. Two of five other seeds failed on 55b51144 too, so the first had passed by luck.
