@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "base/bytes.h"
 #include "env/os/descriptor.h"
