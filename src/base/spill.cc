@@ -47,6 +47,54 @@ struct Size {
   size_t anonymous = 0;
 };
 
+int open_nameless(const std::string& folder) {
+  return open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR);
+}
+
+// Its file is cut just before a block's is made, and grows again as soon as that is gone.
+class Reserve {
+ public:
+  explicit Reserve(const std::string& folder) : file_(open_nameless(folder)) {}
+
+  size_t held() const { return held_; }
+
+  void set(size_t bytes, size_t spare_bytes) {
+    const std::scoped_lock lock(mutex_);
+    resize(std::min(bytes - std::min(bytes, lent_), held_ + spare_bytes));
+  }
+
+  // Returns how much it has freed, which may be less.
+  size_t lend(size_t bytes) {
+    const std::scoped_lock lock(mutex_);
+    const size_t before = held_;
+    resize(before - std::min(before, bytes + kFileOverhead));
+    lent_ += before - held_;
+    return before - held_;
+  }
+
+  void take_back(size_t bytes) {
+    if (bytes == 0) return;
+    const std::scoped_lock lock(mutex_);
+    lent_ -= bytes;
+    resize(held_ + bytes);
+  }
+
+ private:
+  static constexpr size_t kFileOverhead = 64 << 10;
+
+  void resize(size_t bytes) {
+    if (bytes == held_) return;
+    // An allocation that fails may keep a part.
+    if (bytes > held_ && fallocate(file_, 0, held_, bytes - held_) != 0) bytes = held_;
+    if (ftruncate(file_, static_cast<off_t>(bytes)) == 0) held_ = bytes;
+  }
+
+  const int file_;
+  std::mutex mutex_;
+  std::atomic<size_t> held_ = 0;
+  size_t lent_ = 0;
+};
+
 class Spill {
  public:
   Spill(std::string folder, size_t most_resident, std::function<bool()> is_within_quota,
@@ -66,6 +114,7 @@ class Spill {
   }
 
   size_t bytes() const { return bytes_; }
+  Reserve& reserve() { return reserve_; }
 
   void* allocate(size_t bytes, Kind kind) {
     const Size size = process_size();
@@ -81,17 +130,20 @@ class Spill {
     // A cold block never comes back, so while it fits in memory it leaves checkpoints their room.
     if (purpose == Scope::kCold && wanted <= ceilings_[kArray]) slack = kMostHeadroom;
     bytes_ += bytes + slack;
-    const bool has_disk = is_within_quota_() && free_disk_bytes() >= bytes + slack;
+    const bool has_disk = fits_disk(bytes + slack);
     bytes_ -= slack;
-    void* const block = has_disk ? map_new_file(bytes, kind) : nullptr;
+    const size_t lent = has_disk || is_optional || slack > 0 ? 0 : reserve_.lend(bytes);
+    const bool has_room = has_disk || lent >= bytes || (lent > 0 && fits_disk(bytes));
+    void* const block = has_room ? map_new_file(bytes, kind) : nullptr;
     if (block == nullptr) {
       bytes_ -= bytes;
+      reserve_.take_back(lent);
       if (is_optional && wanted > ceilings_[kArray]) throw NoRoom();
       return nullptr;
     }
     bytes_.notify_one();
     const std::scoped_lock lock(mutex_);
-    blocks_[block] = bytes;
+    blocks_[block] = {bytes, lent};
     return block;
   }
 
@@ -100,8 +152,9 @@ class Spill {
     const auto found = blocks_.extract(block);
     lock.unlock();
     if (!found) return false;
-    munmap(block, found.mapped());
-    bytes_ -= found.mapped();
+    munmap(block, found.mapped().bytes);
+    reserve_.take_back(found.mapped().lent);
+    bytes_ -= found.mapped().bytes;
     return true;
   }
 
@@ -124,6 +177,11 @@ class Spill {
   }
 
  private:
+  struct Block {
+    size_t bytes = 0;
+    size_t lent = 0;  // By the reserve.
+  };
+
   // Pages are mapped faster than any trim can follow, so arrays leave room for those of the blocks
   // that have spilled, and of one more like this.
   size_t ceiling(size_t bytes, Kind kind) const {
@@ -132,9 +190,10 @@ class Spill {
     return kind == kOther ? most : most - std::min({bytes_ + bytes, most / 4, kMostHeadroom});
   }
 
-  size_t free_disk_bytes() const {
+  bool fits_disk(size_t bytes) const {
     struct statvfs drive{};
-    return statvfs(folder_.c_str(), &drive) == 0 ? drive.f_bavail * drive.f_frsize : 0;
+    return is_within_quota_() && statvfs(folder_.c_str(), &drive) == 0 &&
+           drive.f_bavail * drive.f_frsize >= bytes;
   }
 
   Size process_size() const {
@@ -155,7 +214,7 @@ class Spill {
       return;
     }
     const std::scoped_lock lock(mutex_);
-    for (const auto& [block, length] : blocks_) madvise(block, length, MADV_DONTNEED);
+    for (const auto& [start, block] : blocks_) madvise(start, block.bytes, MADV_DONTNEED);
     const Size after = process_size();
     // Other threads may have mapped spilled pages again meanwhile.
     program_bytes_ =
@@ -164,7 +223,7 @@ class Spill {
 
   // The file gets all its room first, since a write to a mapping cannot report a full disk.
   void* map_new_file(size_t bytes, Kind kind) const {
-    const int file = open(folder_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    const int file = open_nameless(folder_);
     if (file < 0) return nullptr;
     void* const block =
         fallocate(file, 0, 0, static_cast<off_t>(bytes)) == 0 ? map_aligned(file, bytes) : nullptr;
@@ -209,7 +268,8 @@ class Spill {
   std::atomic<size_t> program_bytes_ = 0;  // The mapped pages of files that the last trim left.
   std::atomic<Clock::time_point> next_trim_;
   std::mutex mutex_;
-  std::map<void*, size_t> blocks_;
+  std::map<void*, Block> blocks_;
+  Reserve reserve_{folder_};
 };
 
 // It is never destroyed, since threads may outlive main().
@@ -243,12 +303,18 @@ bool release(void* block) {
 }
 
 void trim() {
-  if (bytes() > 0) instance.load()->trim();
+  if (Spill* const it = instance; it != nullptr && it->bytes() > 0) it->trim();
 }
 
+void set_reserve(size_t bytes, size_t spare_bytes) {
+  if (Spill* const it = instance) it->reserve().set(bytes, spare_bytes);
+}
+
+bool has_started() { return instance != nullptr; }
+
 size_t bytes() {
-  const Spill* const it = instance;
-  return it != nullptr ? it->bytes() : 0;
+  Spill* const it = instance;
+  return it != nullptr ? it->bytes() + it->reserve().held() : 0;
 }
 
 }  // namespace tidecp::spill

@@ -61,6 +61,11 @@ bool release(void* block);
 // A thread of its own calls it during the longer ones.
 void trim();
 
-size_t bytes();  // Of the blocks that have spilled.
+// The *reserve* is room on the disk that is set aside in a file, and lent to needed blocks when the
+// disk is full. This sets its size, but adds at most `spare_bytes` to it. It waits for the disk.
+void set_reserve(size_t bytes, size_t spare_bytes);
+
+bool has_started();
+size_t bytes();  // On the disk: the blocks that have spilled, and the rest of the reserve.
 
 }  // namespace tidecp::spill

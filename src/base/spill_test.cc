@@ -53,6 +53,24 @@ TEST(Spill, AColdBlockTakesTheLastOfTheDiskOnlyIfMemoryIsShort) {
   EXPECT_TRUE(spill::release(spill::allocate(spill::kLeastBlockBytes)));
 }
 
+TEST(Spill, OnAFullDiskTheReserveGoesToNeededBlocksAndComesBack) {
+  constexpr size_t kBytes = 4 * spill::kLeastBlockBytes;
+  spill::start(testing::TempDir(), 1, [] { return false; });
+  spill::set_reserve(3 * kBytes, kBytes + kBytes / 2);
+  EXPECT_EQ(spill::bytes(), kBytes + kBytes / 2);
+  SoloTeam team;
+  EXPECT_FALSE(run_if_room(team, [](Team& /*team*/) { spill::allocate(kBytes); }));
+  for (int round = 0; round < 2; ++round) {
+    void* const block = spill::allocate(kBytes);
+    ASSERT_NE(block, nullptr);
+    EXPECT_EQ(spill::allocate(kBytes), nullptr);
+    EXPECT_TRUE(spill::release(block));
+    EXPECT_EQ(spill::bytes(), kBytes + kBytes / 2);
+  }
+  spill::set_reserve(0, 0);
+  EXPECT_EQ(spill::bytes(), 0);
+}
+
 TEST(Spill, OnlyOptionalWorkIsGivenUpForWantOfRoom) {
   spill::start(testing::TempDir(), 1, [] { return false; });
   SoloTeam team;

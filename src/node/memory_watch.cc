@@ -1,5 +1,7 @@
 #include "node/memory_watch.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/spill.h"
 #include "cluster/ledger/refusals.h"
 #include "cp/search/search.h"
@@ -25,6 +27,13 @@ double price_of_ids(const ledger::BatchBook& book) {
 double price_of_networks(const ledger::NetworkBook& book) {
   constexpr double kCopies = 3;
   return book.table ? kCopies * book.table->memory_bytes : 0;
+}
+
+// Those that the cluster's users and senders make longer.
+double bytes_of_lists(const ledger::State& state) {
+  constexpr double kItemBytes = 200;
+  return state.patterns.list->bytes() + state.triage.cases->bytes() +
+         kItemBytes * (state.sensors.sensors.size() + state.tokens.named->size());
 }
 
 // Those that can spill are left out while the disk has room for them, and for all their copies in
@@ -54,6 +63,7 @@ void MemoryWatch::start() {
   intake_.renew_allowance_with([this] { look(); });
   site_.rpc.env().spawn([this] { count_rows_forever(); });
   site_.rpc.env().spawn([this] { count_findings_forever(); });
+  if (spill::has_started()) site_.rpc.env().spawn([this] { keep_reserve_forever(); });
 }
 
 uint64_t MemoryWatch::room_bytes() const { return has_limit() ? plan_.room() : 0; }
@@ -134,6 +144,19 @@ void MemoryWatch::count_findings_forever() {
   }
 }
 
+// Work may pass its price once the node needs over half of its limit. The room to which it would
+// spill is taken before batches or other programs can fill it, but never from a checkpoint's.
+void MemoryWatch::keep_reserve_forever() {
+  const uint64_t limit = options_.memory_limit_bytes;
+  for (Env& env = site_.rpc.env();; env.sleep(1s)) try {
+      const uint64_t wanted = std::clamp(needed_bytes_, limit / 2, limit / 2 + limit) - limit / 2;
+      const uint64_t spare = wanted > 0 ? site_.log.spare_bytes() : 0;
+      env.unlocked([&] { spill::set_reserve(wanted, spare); });
+    } catch (const Error& error) {
+      spdlog::debug("could not set room aside for spilling: {}", error.what());
+    }
+}
+
 void MemoryWatch::look() {
   const intake::MemoryPolicy& policy = options_.memory;
   const std::optional<intake::Holdings> held = holdings();
@@ -146,7 +169,7 @@ void MemoryWatch::look() {
   const double tensor = tensor_price(shares);
   // The work of a recovery must leave room for the share that is coming.
   if (!held) price_ = tensor / std::max<size_t>(state_.work.heirs()->size(), 1);
-  price_of_ledger_ = policy.ledger_copies * (finding_bytes_ + state_.patterns.list->bytes() +
+  price_of_ledger_ = policy.ledger_copies * (finding_bytes_ + bytes_of_lists(state_) +
                                              priced_bytes(state_.cursors, spill_room_bytes_)) +
                      price_of_ids(state_.batches) + price_of_networks(state_.networks);
   spill::set_ceilings(plan_.ceilings(price_));

@@ -45,6 +45,7 @@ class MemoryWatch {
   bool has_limit() const { return options_.memory_limit_bytes > 0; }
   void count_rows_forever();
   void count_findings_forever();
+  void keep_reserve_forever();
   void look();
   intake::Prices prices() const;
   std::optional<intake::Holdings> holdings() const;

@@ -8,11 +8,14 @@ from pathlib import Path
 
 import pytest
 
+from promises.cap import MIB, peak_bytes
 from promises.nemesis import eventually
 from promises.workload import FIRST_HOUR
 from support.access import make_keys, transport_for
 from support.api import latest, put, rows
 from support.history import Account, time_of
+from support.model import patternless
+from support.storage import admit, store
 from support.trial import StartCluster
 
 
@@ -41,6 +44,19 @@ def test_readers_go_on_after_a_long_query_on_a_full_disk(
         reply = reader.request("POST", f"{cluster.urls[0]}/v1/query", query)
         assert "audit" not in reply.text
     assert reply.status == 200
+
+
+def test_work_still_spills_after_another_program_has_filled_the_disk(drive: Path, start_cluster: StartCluster) -> None:
+    """The last batch is admitted first. Its refresh needs more than the memory."""
+    limit_mb = 90
+    cluster = start_cluster(1, "--memory-limit-mb", limit_mb, rank=32)
+    node = cluster.nodes[0]
+    store(cluster, "p/0", patternless(0, 70_000, hosts=20_000))
+    version = admit(cluster, "p/1", patternless(1, 70_000, hosts=20_000))
+    with pytest.raises(OSError, match="No space"):
+        (drive / "other").write_bytes(bytes(200 << 20))
+    eventually("the version", lambda: bool(latest(cluster)["version"] >= version), patience=300)
+    assert peak_bytes(node) <= limit_mb * MIB
 
 
 def test_a_misdated_batch_that_it_refuses_deletes_nothing(drive: Path, start_cluster: StartCluster) -> None:

@@ -1,9 +1,11 @@
 """What every node holds of the ledger counts against its memory limit."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 from promises.nemesis import Cluster, eventually
 from promises.workload import FIRST_HOUR
+from support.access import await_findings, port_scan
 from support.api import ask, put
 from support.failures import settled
 from support.trial import StartCluster
@@ -33,6 +35,21 @@ def test_ids_without_cursors_count_as_needed_memory(start_cluster: StartCluster)
         replies = pool.map(lambda producer: put(cluster, f"p-{producer}/0", row), range(producers))
         assert {reply.status for reply in replies} == {200}
     eventually("the ids to count", lambda: needed(cluster) > before + 250 * producers)
+
+
+def test_triage_counts_as_needed_memory(start_cluster: StartCluster) -> None:
+    cluster, scans, notes, note = start_cluster(1, "--memory-limit-mb", 200, rank=1), 5, 100, "n" * 2000
+    assert put(cluster, "p/0", "".join(port_scan(f"192.0.2.{i}", "10.0.0.1") for i in range(scans))).status == 200
+    paths = [f"/v1/findings/{it['id']}" for it in await_findings(cluster, scans)]
+    before = eventually("a figure", lambda: needed(cluster))
+
+    def add_notes(path: str) -> None:
+        for i in range(notes):
+            assert ask(cluster, "PATCH", path, json.dumps({"note": f"{i} {note}"})).status == 200
+
+    with ThreadPoolExecutor(scans) as pool:
+        list(pool.map(add_notes, paths))
+    eventually("the notes to count", lambda: needed(cluster) > before + 2 * scans * notes * len(note))
 
 
 def test_findings_count_as_needed_memory(start_cluster: StartCluster) -> None:

@@ -44,6 +44,16 @@ def test_a_verification_spills_or_is_refused(
     assert done.returncode == 0 or (disk_mb < AMPLE_DISK_MB and "too little memory" in done.stderr)
 
 
+def test_a_small_node_on_a_machine_with_many_cores(start_cluster: StartCluster) -> None:
+    limit_mb = 120
+    cluster = start_cluster(1, "--memory-limit-mb", limit_mb, rank=16)
+    restart(cluster, cluster.nodes, {"--threads": 128})
+    tidecp("generate", "--url", cluster.urls[0], "--entries", "20M", "--hours", 200, "--to", "400k")
+    settled(cluster)
+    assert ask(cluster, "POST", "/v1/query", '{"group_by": ["src"]}').status == 200
+    assert peak_mb(cluster) <= limit_mb
+
+
 @pytest.mark.usefixtures("at_scale")
 def test_the_first_flush_after_a_restart(start_cluster: StartCluster) -> None:
     """It solves the third mode too, which has 210,000 labels here."""
@@ -96,13 +106,23 @@ def test_a_restore_into_too_small_a_node(start_cluster: StartCluster, tmp_path: 
     assert peak_bytes(target.nodes[0]) / MIB <= 500
 
 
-@pytest.mark.usefixtures("at_scale")
-@pytest.mark.parametrize(("nodes", "limit_mb", "hosts", "rows"), [(1, 100, 20_000, 10**5), (3, 300, 180_000, 400_000)])
+@pytest.mark.parametrize(
+    ("nodes", "limit_mb", "rank", "hosts", "rows"),
+    [(1, 80, 8, 200_000, 20_000), (1, 100, 32, 20_000, 10**5), (3, 300, 32, 180_000, 400_000)],
+)
 def test_flows_with_no_pattern_until_it_is_full(
-    start_cluster: StartCluster, nodes: int, limit_mb: int, hosts: int, rows: int
+    start_cluster: StartCluster,
+    request: pytest.FixtureRequest,
+    nodes: int,
+    limit_mb: int,
+    rank: int,
+    hosts: int,
+    rows: int,
 ) -> None:
     """Or until it has taken a hundred batches."""
-    cluster = start_cluster(nodes, "--memory-limit-mb", limit_mb, rank=32)
+    if rank == 32:
+        request.getfixturevalue("at_scale")
+    cluster = start_cluster(nodes, "--memory-limit-mb", limit_mb, rank=rank)
     for seq in range(100):
         reply = put(cluster, f"fill/{seq}", patternless(seq, rows, hosts=hosts))
         if reply.json().get("code") == "only_smaller_batches" and rows > 50_000:
@@ -113,19 +133,28 @@ def test_flows_with_no_pattern_until_it_is_full(
     assert peak_mb(cluster) <= limit_mb
 
 
+def cells_when_full(cluster: Cluster) -> int:
+    stream, step = ("generate", "--entries", "200M", "--hours", 8), 20_000
+    fill(cluster, (tidecp(*stream, "--from", first, "--to", first + step) for first in itertools.count(0, step)))
+    return int(settled(cluster)["nonzeros"])
+
+
+def test_a_node_that_is_filled_before_and_after_a_restart(start_cluster: StartCluster) -> None:
+    limit_mb = 120
+    cluster = start_cluster(1, "--memory-limit-mb", limit_mb, rank=16)
+    for _ in range(2):
+        assert cells_when_full(cluster) > 0
+        assert peak_mb(cluster) <= limit_mb
+        restart(cluster, cluster.nodes, {})
+
+
 @pytest.mark.usefixtures("at_scale")
 def test_no_restart_lets_a_full_node_take_more(start_cluster: StartCluster) -> None:
     """restart_ends_memory_refusal, which showed on about one node in five."""
-    stream, step = ("generate", "--entries", "200M", "--hours", 8), 20_000
-
-    def cells_when_full(cluster: Cluster) -> int:
-        fill(cluster, (tidecp(*stream, "--from", first, "--to", first + step) for first in itertools.count(0, step)))
-        cells = int(settled(cluster)["nonzeros"])
-        cluster.down()
-        return cells
-
     for _ in range(15):
         cluster = start_cluster(1, "--memory-limit-mb", 300, rank=16)
         before = cells_when_full(cluster)
+        cluster.down()
         cluster.up()
         assert cells_when_full(cluster) <= 1.05 * before
+        cluster.down()

@@ -79,6 +79,7 @@ class Triage {
   };
 
   const Case& of(const Subject& key) const;
+  size_t bytes() const { return bytes_; }
 
   void for_each(absl::FunctionRef<void(const Subject& key, const Case&)> visit) const;
 

@@ -15,6 +15,9 @@ constexpr factors::Kind kUsualFactors = factors::Kind::kSigned;
 
 constexpr uint64_t kRoundEntriesPerThread = 250'000;
 
+// A thread keeps about 1.4 MB of buffers and of the allocator's cache, which no budget counts.
+constexpr uint64_t kLimitBytesPerThread = uint64_t{32} << 20;
+
 // A recovery reads several rounds at once, and they must fit beside the share that it builds.
 constexpr uint64_t kLimitBytesPerRoundEntry = 2048;
 
@@ -127,7 +130,14 @@ std::vector<std::string> NodeFlags::arguments(int nodes) const {
   return arguments;
 }
 
-int NodeFlags::threads() const { return threads_ > 0 ? threads_ : os::usable_cores(); }
+uint64_t NodeFlags::memory_limit_bytes() const {
+  return (memory_limit_mb_ > 0 ? memory_limit_mb_ : machine_memory_mb()) << 20;
+}
+
+int NodeFlags::threads() const {
+  const uint64_t affordable = std::max<uint64_t>(memory_limit_bytes() / kLimitBytesPerThread, 1);
+  return std::min<uint64_t>(threads_ > 0 ? threads_ : os::usable_cores(), affordable);
+}
 
 node::Options NodeFlags::options() const {
   const auto schema =
@@ -143,8 +153,7 @@ node::Options NodeFlags::options() const {
   const auto seconds_in = [](double hours) {
     return static_cast<uint64_t>(std::ceil(hours * 3600));
   };
-  const uint64_t memory_limit = (memory_limit_mb_ > 0 ? memory_limit_mb_ : machine_memory_mb())
-                                << 20;
+  const uint64_t memory_limit = memory_limit_bytes();
   const uint64_t round_entries =
       std::min(kRoundEntriesPerThread * threads(), memory_limit / kLimitBytesPerRoundEntry);
   return {.settings = {schema, tensor::values_named(values_), rank_,

@@ -27,6 +27,8 @@ class NodeFlags {
   const std::string& log_level() const { return log_level_; }
 
  private:
+  uint64_t memory_limit_bytes() const;
+
   CLI::App* settings_ = nullptr;
   CLI::App* tuning_ = nullptr;
 
