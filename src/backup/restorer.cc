@@ -142,8 +142,19 @@ void Restorer::insist_on_fit(const ledger::State& backup) const {
   }
 }
 
+// A large ledger is held in at most two forms at once.
 void Restorer::apply(const Apply& request) {
   insist_on_uploading(request.backup);
+  const Staged staged = stage(request);
+  site_.ledger.propose(ledger::Restore{request.backup, staged.checksum, await_numbers(staged)});
+  if (state_.backups.restored_from == request.backup) {
+    return spdlog::info("restored the backup of version {}", staged.latest_version);
+  }
+  insist_on_uploading(request.backup);
+  throw Error(Code::kUnavailable, "the cluster changed while the backup's log was stored");
+}
+
+Restorer::Staged Restorer::stage(const Apply& request) {
   const std::shared_ptr<File> file = open(request.ledger);
   ledger::State backup =
       unlocked(env_, [&] { return ledger::decode_snapshot(file->read(0, file->size())); });
@@ -160,21 +171,18 @@ void Restorer::apply(const Apply& request) {
         [&](ObjectId former) { return stored.at(former); });
   backup.arrivals.note_restore(backup.seconds_in(backup.retention.stored_bins()));
   backup.sensors.apply({backup}, ledger::stamp_of_left_over(backup.sensors, wall_seconds()));
+  Staged staged{backup.founding.born, backup.latest_version(), backup.next_version()};
   const Bytes snapshot = unlocked(env_, [&] {
-    Bytes bytes = encode_snapshot(backup);
+    Bytes bytes = encode_snapshot(std::exchange(backup, {}));
     ledger::decode_snapshot(bytes);  // Applying the record must not throw.
+    staged.checksum = checksum(bytes);
     return bytes;
   });
   for (size_t offset = 0; offset < snapshot.size(); offset += kStagedBytes) {
     site_.ledger.propose(
         ledger::StageLedger{request.backup, offset, snapshot.substr(offset, kStagedBytes)});
   }
-  site_.ledger.propose(ledger::Restore{request.backup, checksum(snapshot), await_numbers(backup)});
-  if (state_.backups.restored_from == request.backup) {
-    return spdlog::info("restored the backup of version {}", backup.latest_version());
-  }
-  insist_on_uploading(request.backup);
-  throw Error(Code::kUnavailable, "the cluster changed while the backup's log was stored");
+  return staged;
 }
 
 Restorer::Receipts Restorer::store_log(File& uploaded, std::span<const fragments::Receipt> former) {
@@ -213,13 +221,12 @@ int64_t Restorer::wall_seconds() const {
   return site_.ledger.consensus().middle_wall_seconds().value_or(env_.wall_seconds());
 }
 
-ledger::Renumber Restorer::await_numbers(const ledger::State& backup) {
-  const int64_t born = backup.founding.born;
+ledger::Renumber Restorer::await_numbers(const Staged& backup) {
   for (;; env_.sleep(1s)) {
     const int64_t now = wall_seconds();
-    if (ledger::seconds_too_early(now, born, backup.next_version()) > 0) continue;
+    if (ledger::seconds_too_early(now, backup.born, backup.next_version) > 0) continue;
     env_.sleep(1s);  // The next restore or resume must read a later time, however soon it comes.
-    return ledger::renumber_at(now, born, backup.next_version(), env_.random());
+    return ledger::renumber_at(now, backup.born, backup.next_version, env_.random());
   }
 }
 

@@ -22,15 +22,24 @@ class Restorer {
  private:
   using Receipts = std::map<ObjectId, fragments::Receipt>;
 
+  // What is left to know of a backup's ledger once the control log has it.
+  struct Staged {
+    int64_t born = 0;
+    Version latest_version = 0;
+    Version next_version = 0;
+    uint64_t checksum = 0;
+  };
+
   void insist_on_empty() const;
   void insist_on_uploading(BackupId backup) const;
   fragments::Receipt receipt_of(const Upload& upload) const;
   std::shared_ptr<File> open(ObjectId object) const;
   void insist_on_fit(const ledger::State& backup) const;
   void apply(const Apply& request);
+  Staged stage(const Apply& request);
   Receipts store_log(File& uploaded, std::span<const fragments::Receipt> former);
   int64_t wall_seconds() const LOCKED;
-  ledger::Renumber await_numbers(const ledger::State& backup);
+  ledger::Renumber await_numbers(const Staged& backup);
 
   const engine::Site& site_;
   Env& env_;

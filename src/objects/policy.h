@@ -14,6 +14,9 @@ struct Policy {
   // A node codes about this many bytes of chunks at a time, which bounds its memory.
   uint64_t span_bytes = 8 << 20;
 
+  // And a read fetches about so many at a time, since chunks are too small to spill.
+  uint64_t read_bytes = 16 << 20;
+
   // What a node decodes for other readers at a time, how many of those it keeps at most, and for
   // how long after their last use.
   uint64_t strip_bytes = 4 << 20;

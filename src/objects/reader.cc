@@ -41,6 +41,16 @@ Reader::Wanted covering(std::span<Piece* const> pieces) {
   return {{any.fragment, any.segment, begin, end - begin}, {points.begin(), points.end()}};
 }
 
+// It ends with a segment, which would otherwise be decoded twice.
+std::span<Piece> first_step(std::span<Piece> pieces, uint64_t least_bytes) {
+  size_t end = 1;
+  for (uint64_t bytes = pieces[0].slice.bytes; end < pieces.size(); ++end) {
+    if (bytes >= least_bytes && pieces[end].slice.segment != pieces[end - 1].slice.segment) break;
+    bytes += pieces[end].slice.bytes;
+  }
+  return pieces.first(end);
+}
+
 }  // namespace
 
 std::vector<Bytes> Reader::read(const Receipt& receipt, std::span<const ByteRange> ranges) {
@@ -60,9 +70,13 @@ std::vector<Bytes> Reader::read(const Receipt& receipt, std::span<const ByteRang
                         &results[i][done]});
     }
   }
-  fetch_directly(receipt, pieces);
-  share_decoding(receipt, pieces);
-  decode_the_rest(receipt, pieces);
+  for (std::span<Piece> left = pieces; !left.empty();) {
+    const std::span<Piece> step = first_step(left, site_.policy.read_bytes);
+    fetch_directly(receipt, step);
+    share_decoding(receipt, step);
+    decode_the_rest(receipt, step);
+    left = left.subspan(step.size());
+  }
   return results;
 }
 

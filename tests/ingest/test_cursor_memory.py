@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
+from pathlib import Path
 
 import pytest
 
@@ -11,7 +12,7 @@ from promises.workload import FIRST_HOUR
 from support.api import put
 from support.history import restart
 from support.ingest import cursor_of, send_logs
-from support.trial import StartCluster
+from support.trial import TAKE_OVER, StartCluster, tidecp
 
 LIMIT_MB = 80
 
@@ -57,3 +58,14 @@ def test_cursors_do_not_fill_a_node(start_cluster: StartCluster) -> None:
         for first in range(0, 100_000, step):
             list(pool.map(send, range(first, first + step)))
             assert peak_bytes(cluster.nodes[0]) / MIB <= limit_mb, f"after {first + step} logs"
+
+
+@pytest.mark.usefixtures("at_scale")
+def test_a_restore_of_many_cursors_keeps_within_the_limit(start_cluster: StartCluster, tmp_path: Path) -> None:
+    limit_mb, logs = 120, 60_000
+    source, target = start_cluster(1, rank=2), start_cluster(1, "--memory-limit-mb", limit_mb, rank=2)
+    send_logs(source, range(logs))
+    tidecp("backup", "--url", source.urls[0], tmp_path / "backup")
+    tidecp("restore", *TAKE_OVER, "--url", target.urls[0], tmp_path / "backup")
+    check_logs(target, logs)
+    assert peak_bytes(target.nodes[0]) / MIB <= limit_mb

@@ -18,8 +18,11 @@ class Objects : public Scenario {
   static Plan plan_of(NodeId nodes, uint64_t seed = 1) {
     Plan plan = calm_plan(nodes);
     plan.seed = seed;
-    plan.options.objects = {
-        .chunk_bytes = 200, .least_chunk_bytes = 8, .span_bytes = 3000, .grace = 24h};
+    plan.options.objects = {.chunk_bytes = 200,
+                            .least_chunk_bytes = 8,
+                            .span_bytes = 3000,
+                            .read_bytes = 5000,
+                            .grace = 24h};
     return plan;
   }
 
