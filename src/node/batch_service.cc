@@ -3,7 +3,7 @@
 namespace tidecp::node {
 namespace {
 
-constexpr size_t kNamesAtOnce = 10'000;  // Under the lock.
+constexpr size_t kNamesAtOnce = 256;  // A slow client's reply holds so many.
 
 }  // namespace
 
@@ -78,18 +78,15 @@ std::vector<ledger::Account> BatchService::receipts(const std::string& producer)
   });
 }
 
-std::vector<std::string> BatchService::producers(const std::string& prefix) {
-  env_.locked([&]() LOCKED {
-    readiness_.await_arrival();
-    ledger_.confirm();
+std::vector<std::string> BatchService::producers(const std::string& prefix,
+                                                 const std::string& after) {
+  return locked(env_, [&]() LOCKED {
+    if (after.empty()) {
+      readiness_.await_arrival();
+      ledger_.confirm();
+    }
+    return ledger_.producers().names(prefix, after, kNamesAtOnce);
   });
-  std::vector<std::string> names;
-  for (std::string after;; after = names.back()) {
-    std::vector<std::string> page = locked(
-        env_, [&]() LOCKED { return ledger_.producers().names(prefix, after, kNamesAtOnce); });
-    std::ranges::move(page, std::back_inserter(names));
-    if (page.size() < kNamesAtOnce) return names;
-  }
 }
 
 ledger::CursorPage BatchService::cursors(const ledger::CursorQuery& query) {

@@ -28,7 +28,7 @@ class BatchService final : public serve::BatchService {
                              Form form, std::optional<ledger::CursorMove> move,
                              Packed packed) override;
   std::vector<ledger::Account> receipts(const std::string& producer) override;
-  std::vector<std::string> producers(const std::string& prefix) override;
+  std::vector<std::string> producers(const std::string& prefix, const std::string& after) override;
   ledger::CursorPage cursors(const ledger::CursorQuery& query) override;
 
   // For callers that keep no account of memory.

@@ -36,14 +36,17 @@ void read_limits(const Call& call, access::Token& token) {
   if (token.has_expired(token.created)) throw Error(Code::kInvalid, "until has passed");
 }
 
-json::array list_of(const access::Tokens& tokens) {
-  json::array list;
-  for (const auto& [name, token] : tokens) list.push_back(document_of(name, token));
-  return list;
+void reply_with(const Shared<access::Tokens>& tokens, Call& call, const json::object& other = {}) {
+  const auto next = [tokens, at = tokens->begin()]() mutable -> std::optional<json::value> {
+    if (at == tokens->end()) return std::nullopt;
+    const auto& [name, token] = *at++;
+    return document_of(name, token);
+  };
+  call.reply_with_list("tokens", next, other);
 }
 
 void list_tokens(const Services& services, Call& call) {
-  call.reply(json::object{{"tokens", list_of(*services.access.tokens())}});
+  reply_with(services.access.tokens(), call);
 }
 
 void add_token(const Services& services, bool has_credentials, Call& call) {
@@ -79,8 +82,7 @@ void change_token(const Services& services, Call& call) {
   if (call.text("name") && !services.access.tokens()->contains(name))
     throw Error(Code::kNotFound, "no token is named '{:.70}'", name);
   const auto [named, unconfirmed] = services.access.change_tokens(Change{name});
-  call.reply(
-      json::object{{"tokens", list_of(*named)}, {"unconfirmed", json::value_from(unconfirmed)}});
+  reply_with(named, call, {{"unconfirmed", json::value_from(unconfirmed)}});
 }
 
 void get_caller(Call& call) {

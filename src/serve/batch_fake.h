@@ -37,7 +37,9 @@ class FakeBatches final : public BatchService {
     return accounts;
   }
 
-  std::vector<std::string> producers(const std::string& prefix) override { return {prefix + "a"}; }
+  std::vector<std::string> producers(const std::string& prefix, const std::string& after) override {
+    return std::vector(after.empty() ? 1 : 0, prefix + "a");
+  }
 
   ledger::CursorPage cursors(const ledger::CursorQuery& query) override {
     return {.items = {{query.prefix + "a", "end", 1}}};

@@ -183,10 +183,22 @@ void get_producer(const Services& services, Call& call) {
 }
 
 void list_producers(const Services& services, Call& call) {
-  std::vector<std::string> names = services.batches.producers(call.text("prefix").value_or(""));
-  const OwnProducers own(services, call.caller());
-  std::erase_if(names, [&](const std::string& it) { return !own.has(it); });
-  call.reply(json::object{{"producers", json::array(names.begin(), names.end())}});
+  const std::string prefix = call.text("prefix").value_or("");
+  std::vector<std::string> first = services.batches.producers(prefix, "");
+  const auto next = [&batches = services.batches, prefix,
+                     own = OwnProducers(services, call.caller()), names = std::move(first),
+                     at = size_t{0}]() mutable -> std::optional<json::value> {
+    while (!names.empty()) {
+      if (at == names.size()) {
+        names = batches.producers(prefix, names.back());
+        at = 0;
+      } else if (const std::string& name = names[at++]; own.has(name)) {
+        return json::string(name);
+      }
+    }
+    return std::nullopt;
+  };
+  call.reply_with_list("producers", next);
 }
 
 // A page's `next` holds a producer's name, so one for a bound caller ends only at its own.
@@ -245,11 +257,11 @@ Routes batch_routes(const Services& services, Sensors& sensors, size_t entry_byt
       narrowed(
           {"GET", "/v1/cursors",
            taking({{"prefix", Argument::kValueOrNone}, {"from"}, {"to"}, {"since"}, {"after"}}),
-           Audience::kAnyToken, std::bind_front(list_cursors, services)}),
+           Audience::kAnyToken, std::bind_front(list_cursors, services), Work::kProducers}),
       narrowed({"GET", "/v1/producers", taking({{"prefix", Argument::kValueOrNone}}),
-                Audience::kAnyToken, std::bind_front(list_producers, services)}),
+                Audience::kAnyToken, std::bind_front(list_producers, services), Work::kProducers}),
       narrowed({"GET", "/v1/producers/{producer}", taking({{"receipts"}}), Audience::kAnyToken,
-                std::bind_front(get_producer, services)}),
+                std::bind_front(get_producer, services), Work::kProducers}),
   };
 }
 

@@ -48,8 +48,10 @@ class BatchService {
   // What a producer's admitted batches held, ascending, including those that no version covers yet.
   virtual std::vector<ledger::Account> receipts(const std::string& producer) = 0;
 
-  // The names that begin with `prefix` and have an admitted batch, ascending.
-  virtual std::vector<std::string> producers(const std::string& prefix) = 0;
+  // The next names that begin with `prefix` and have an admitted batch, ascending, or none at the
+  // end. With an empty `after`, they are as of the call or later.
+  virtual std::vector<std::string> producers(const std::string& prefix,
+                                             const std::string& after) = 0;
 
   // As of the call or later. Throws kUnavailable until every node is of a release with cursors.
   virtual ledger::CursorPage cursors(const ledger::CursorQuery& query) = 0;

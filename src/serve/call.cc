@@ -127,13 +127,14 @@ void Call::reply(const json::value& document, int status) {
   exchange_.reply(status, kJsonType, to_text(document));
 }
 
-void Call::reply_with_list(std::string_view name,
-                           std::function<std::optional<json::value>()> next) {
-  Exchange::Source more = [next = std::move(next), separator = ""](Bytes& out) mutable {
+void Call::reply_with_list(std::string_view name, std::function<std::optional<json::value>()> next,
+                           const json::object& other) {
+  const std::string end = (other.empty() ? "]" : "], ") + to_text(other).substr(1);
+  Exchange::Source more = [next = std::move(next), end, separator = ""](Bytes& out) mutable {
     while (out.size() < Exchange::kPieceBytes) {
       const std::optional<json::value> item = next();
       if (!item) {
-        out += "]}\n";
+        out += end;
         return false;
       }
       out.append(std::exchange(separator, ", ")).append(to_text(*item)).pop_back();

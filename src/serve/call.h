@@ -51,9 +51,10 @@ class Call {
 
   void reply(const json::value& document, int status = 200);
 
-  // Replies with {name: [...]}, a piece at a time, so its length takes no memory. `next` gives each
-  // item and then nothing. It must own what it uses, as an Exchange::Source does.
-  void reply_with_list(std::string_view name, std::function<std::optional<json::value>()> next);
+  // Replies with a list of that name and then the `other` members, a piece at a time, so its length
+  // takes no memory. `next` gives each item and then nothing. It must own what it uses.
+  void reply_with_list(std::string_view name, std::function<std::optional<json::value>()> next,
+                       const json::object& other = {});
 
   // Sets the headers of a reply that carries model data, and returns the staleness that they state.
   // Call it last, so that the time spent on the reply is counted.

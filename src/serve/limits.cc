@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kOneIn = 20;  // Of a node's memory, and of its disk.
 constexpr size_t kLeastThreads = 256;
+constexpr size_t kLeastHeavyThreads = 2;  // So that one long request holds up no other.
 
 // A caller needs no token to make a node keep the buffers of a TLS handshake, about 100 kB.
 constexpr uint64_t kLimitPerConnection = uint64_t{512} << 10;
@@ -32,6 +33,10 @@ ConnectionPolicy ConnectionPolicy::within(uint64_t memory_limit) {
   };
   for (Allowance& allowance : policy.work) {
     shrink(allowance.threads, kLeastThreads);
+    if (const size_t each = allowance.working_mebibytes << 20; each > 0) {
+      allowance.threads =
+          std::min(allowance.threads, std::max(memory_limit / kOneIn / each, kLeastHeavyThreads));
+    }
     shrink(allowance.mebibytes, 1);
   }
   shrink(policy.header_mebibytes, 1);

@@ -15,7 +15,9 @@ enum class Work : uint8_t {
   kInstant,    // It never waits, so the event loop answers it, however busy the threads are.
   kHandshake,  // Of TLS, which takes as long as a hundred requests.
   kStatus,
-  kRead,
+  kMetrics,
+  kRead,       // Hundreds run at once, so none may make more than a piece of a long reply.
+  kProducers,  // What a sender reads as it starts, which may be a page of a megabyte.
   kList,  // A read whose reply may be megabytes, and several times that while it is being made.
   kKnownGood,  // Each reply is the whole list, and each change copies it under the node's lock.
   kExport,
@@ -32,26 +34,32 @@ struct ConnectionPolicy {
     std::string_view name;
     size_t threads;    // Handlers that may run at once.
     size_t mebibytes;  // Bodies on their way in, and replies on their way out.
+
+    // What one handler may take while it runs, if that is much. A small node runs fewer of those.
+    size_t working_mebibytes = 0;
   };
 
   // The part of a node's memory limit that its clients get, and the policy that keeps them to it.
   static uint64_t share_of(uint64_t memory_limit);
   static ConnectionPolicy within(uint64_t memory_limit);
   uint64_t bytes() const;
+  size_t threads_for(Work kind) const { return work[static_cast<size_t>(kind)].threads; }
 
   // Gives the spool its folder, and its part of the node's limit on the disk, unless that is 0.
   void spool_in(const std::filesystem::path& folder, uint64_t disk_limit);
 
   // In the order of Work. A batch's handler sleeps until its round, so there must be many.
-  std::array<Allowance, 12> work = {{{"requests", 1, 32},
+  std::array<Allowance, 14> work = {{{"requests", 1, 32},
                                      {"new connections", 8, 0},
-                                     {"requests for its status", 32, 32},
+                                     {"requests for its status", 32, 16},
+                                     {"requests for its metrics", 8, 16, 8},
                                      {"reads", 512, 32},
-                                     {"reads of long lists", 4, 32},
-                                     {"requests for the known-good list", 2, 16},
-                                     {"exports", 4, 256},
-                                     {"drill-downs", 2, 16},
-                                     {"queries", 16, 64},
+                                     {"reads of producers and cursors", 64, 16, 4},
+                                     {"reads of long lists", 4, 32, 12},
+                                     {"requests for the known-good list", 2, 16, 8},
+                                     {"exports", 4, 240, 4},
+                                     {"drill-downs", 2, 16, 8},
+                                     {"queries", 16, 64, 8},
                                      {"batches", 4096, 192},
                                      {"stalled uploads", 4, 0},
                                      {"sign-ins", 32, 1}}};

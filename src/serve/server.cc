@@ -42,7 +42,7 @@ class Server::Impl {
            call.exchange().reply(200, Metrics::kContentType,
                                  metrics_.scrape(services_, tls_.get(), listener_.connections()));
          },
-         Work::kStatus}));
+         Work::kMetrics}));
     for (const Route& route : routes_) {
       if (route.pattern.starts_with("/v1/"))
         metrics_.expect_failures_of(std::string(route.pattern));

@@ -14,7 +14,7 @@ Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
       spool_(policy.spool_folder, policy.spool_mebibytes << 20),
       spool_space_("stalled uploads", spool_.capacity(), policy),
       prepare_batch_thread_(prepare_batch_thread) {
-  for (const auto& [name, threads, mebibytes] : policy.work) {
+  for (const auto& [name, threads, mebibytes, working_mebibytes] : policy.work) {
     memory_.emplace_back(std::string(name), mebibytes << 20, policy);
     threads_.emplace_back(std::string(name), threads, policy, &memory_.back());
   }
@@ -23,7 +23,8 @@ Workers::Workers(const ConnectionPolicy& policy, void (*prepare_batch_thread)())
 std::shared_ptr<Quota> Workers::turns_of(const std::string& customer, Work work) {
   std::shared_ptr<Quota>& quota = turns_[{customer, work}];
   if (!quota) {
-    const auto& [name, threads, mebibytes] = policy_.work[static_cast<size_t>(work)];
+    const auto& [name, threads, mebibytes, working_mebibytes] =
+        policy_.work[static_cast<size_t>(work)];
     const size_t turns = std::max<size_t>(threads / ConnectionPolicy::kBoundThreadsOneIn, 1);
     quota = std::make_shared<Quota>(std::string(name) + " for this token's sites", turns, policy_);
   }

@@ -146,6 +146,23 @@ TEST_F(QueryPages, AQueryEndsWhereverItsClientGoes) {
   EXPECT_EQ(ask(INT_MAX), std::nullopt);
 }
 
+TEST_F(QueryPages, KeepNeitherTheFindingsNorThePatternsOfTheirMoment) {
+  constexpr int kQueries = 20;
+  found(3);
+  const auto plan = [](const serve::View&) { return query::Query{.group_by = {0, 1, 2, 3}}; };
+  clients().flood(10);
+  world().run_for(20s);
+  ASSERT_FALSE(cluster().ask(0, [&](node::Node& node) {
+    for (int i = 0; i < kQueries; ++i)
+      ASSERT_TRUE(node.queries().ask(node.versions().view({}), plan, {}, 0, 1, {}).next);
+  }));
+  ASSERT_FALSE(cluster().ask(0, [&](node::Node& node) LOCKED {
+    const ledger::State& state = node.ledger().state();
+    EXPECT_LT(state.findings.book.pointer().use_count(), kQueries / 2);
+    EXPECT_LT(state.patterns.list.pointer().use_count(), kQueries / 2);
+  }));
+}
+
 TEST_F(QueryPages, EachNextLastsAMinuteFromItsOwnPage) {
   found(3);
   const auto plan = [](const serve::View&) { return query::Query{.group_by = {0, 1, 2, 3}}; };

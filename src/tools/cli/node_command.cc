@@ -240,6 +240,8 @@ constexpr double kWebLibraryBytes = 6e6;
   options.use_large_pages = use_large_pages;
   options.allocator_bytes = allocator_bytes;
   options.client_memory_bytes = serve::ConnectionPolicy::share_of(options.memory_limit_bytes);
+  auto policy = serve::ConnectionPolicy::within(options.memory_limit_bytes);
+  options.queries.most_decompositions = policy.threads_for(serve::Work::kQuery) / 2;
   options.control.founders = founders(flags, address);
   options.control.address = address;
   options.control.moved = flags.moved;
@@ -270,7 +272,6 @@ constexpr double kWebLibraryBytes = 6e6;
   auto* node = locked(env, [&] { return new node::Node(env, options); });
   try {
     if (!flags.join.empty()) confirm_cluster(join, seat, node->ledger().consensus(), env);
-    auto policy = serve::ConnectionPolicy::within(options.memory_limit_bytes);
     policy.spool_in(flags.dir, flags.node.disk_limit_bytes());
     node->access().set_room_aside();
     serve::Server server(node->services(), {flags.host, flags.port, keys.tokens, keys.tls,
