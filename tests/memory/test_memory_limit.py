@@ -130,6 +130,7 @@ def test_flows_with_no_pattern_until_it_is_full(
         elif reply.status != 200 and "memory" in reply.text:
             break
         settled(cluster)
+    assert seq >= 3, reply.text
     assert peak_mb(cluster) <= limit_mb
 
 
