@@ -108,7 +108,7 @@ def test_a_restore_into_too_small_a_node(start_cluster: StartCluster, tmp_path: 
 
 @pytest.mark.parametrize(
     ("nodes", "limit_mb", "rank", "hosts", "rows"),
-    [(1, 80, 8, 200_000, 20_000), (1, 100, 32, 20_000, 10**5), (3, 300, 32, 180_000, 400_000)],
+    [(1, 90, 8, 200_000, 5000), (1, 100, 32, 20_000, 10**5), (3, 300, 32, 180_000, 400_000)],
 )
 def test_flows_with_no_pattern_until_it_is_full(
     start_cluster: StartCluster,
