@@ -1,6 +1,6 @@
 # memory_outside_the_budgets
 
-**Fixed,** unless the disk has no room to spill to. Flows with no pattern took a node of 100 MB past its memory limit.
+**Fixed,** but for an inventory and very large sources. Flows with no pattern took a node of 100 MB past its memory limit.
 
 **Reproduced** by a model writing tests of the open bugs. A node of 100 MB at rank 32 got random flows among 20,000 hosts until it refused, after 3 million. Its peak was 149 MB.
 
@@ -38,9 +38,17 @@ The node of 100 MB, one run each on a busy machine:
 **What is left.**
 
 - With small pages the node of 100 MB still reached 102. The excess was mapped pages when it was last looked at, before step 3. A control group should reclaim those, but that was not tried.
-- Needed work stays in memory if the disk has no room for it, and blocks under a MiB never spill.
-- Triage has no price, and may take 64 MiB.
+- Blocks under a MiB never spill.
+- An inventory's matrices come from `malloc`, and take up to 35 MB. Neither they nor the reading of a very large source were worked on after 0.8.0.
 
 **Test.** `test_flows_with_no_pattern_until_it_is_full` in `tests/memory/test_memory_limit.py`, with `--issues-at-scale`.
 
 **Run again for 0.8.0,** once: the node of 100 MB peaked at 103. With [the two changes for small nodes](../margin-of-small-nodes.md) it peaked at 96 and 95, in two runs.
+
+## After 0.8.0
+
+- **A full disk** took a node of 90 MB to 98.7. It now has [a reserve](../spill-reserve.md). The test is `test_work_still_spills_after_another_program_has_filled_the_disk`.
+- **Threads.** Under one light load a node of 250 MB rested at 65 MB with 2 threads, and at 156 with 64, which is 1.4 MB each. To price them would leave a small node on a large machine no room at all, so a node uses at most one for each 32 MB. Before that, `test_a_small_node_on_a_machine_with_many_cores` had its query refused.
+- **Triage, sensors and tokens** count as needed memory (`test_triage_counts_as_needed_memory`).
+- **The decoder** of objects already keeps to its budget, by `strips_that_fit`. A plain [read of an object](restore_passes_memory_limit.md) did not.
+- **Every run of the tests** now fills a node with noise, and another before and after a restart. The longer forms still need `--issues-at-scale`: a fill with noise among 20,000 hosts had not ended after 170 s, even at rank 4. The check that a restart makes at most 5% more room cannot be made small, since one batch is a fifth of what a node of 120 MB holds, and such a node took one more.
