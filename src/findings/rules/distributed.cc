@@ -52,6 +52,7 @@ Finding describe(const Subject& target, const Probes& probes) {
       std::ranges::find_if(by_bin, [](const auto& it) { return it.second.light > 0; });
   if (matched != by_bin.begin()) finding.standing.matched_bin = matched->first;
   std::vector<StoredShare> stored;
+  stored.reserve(probes.shares.size());
   for (const Share& it : probes.shares)
     stored.push_back({it.source, it.fibres, it.flows, it.habit, it.bins});
   if (!stored.empty()) finding.parts = wire::encode(stored);
