@@ -13,9 +13,21 @@
 
 **The price:** a flow that only the second router saw is unsure too, if it took the same interfaces as a copy, or if the rows name none. Findings skip it. One run for both logs is exact.
 
+## Runs at the same time
+
+This page once argued that such runs cannot be told from those of two networks, since the cluster may hold nothing of either when the other begins. But they can tell each other first. Before it judges a row, a run takes the next of a ring of 128 cursors, which orders the runs, and writes its first 56 flows there. If an earlier turn that has not ended lists one of its own flows, it waits, and then finds that run's roster as above.
+
+| Option | Why not |
+|---|---|
+| Each run writes its flows, and then reads the others' | Both may see each other. Then both doubt, and nothing counts |
+| The later run goes on at once, and doubts the shared interfaces | It has no list to match exactly, so small logs would lose their exact counts |
+| The same for followers | They never end. Doubt for ever would hide attacks that only the second router sees |
+
+It costs a run on rows that name their router one listing and two batches with no rows. A run that is killed holds up those with its flows for five minutes.
+
 **Limits:** both count where the second run cannot see the first.
 
-- Runs at the same time. When either sends its first batch, the cluster may hold nothing of the other. Its input then equals that of a network with one router, which must be exact. Only the cluster could decide, by keeping every start. This also holds for the seams of one feed of two routers whose logs are sent side by side.
+- Separate followers, a run of over five minutes, and logs whose first rows share no flow. This also holds for the seams of one feed of two routers whose logs are sent side by side.
 - A log that shares none of the other run's first 4,096 flows, or whose header differs, or that comes once the other's roster is overwritten. Its input equals that of a router in another network.
 
-**Test:** `tests/ingest/test_separate_runs.py`.
+**Test:** `tests/ingest/test_separate_runs.py`, and `RoutersCopiesCountOnceIfTheirRunsGoSideBySide`.

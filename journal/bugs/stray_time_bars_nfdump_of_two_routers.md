@@ -10,6 +10,6 @@
 
 A last router with under eight rows had too few for a landmark. The trail now keeps that border by its first row alone (`AFeedMayHaveFewRowsAtFirst`).
 
-**Still open:** That did not help such a router above another (`DISABLED_AFeedAboveAnotherMayHaveFewRowsAtFirst`). The first router's growth changes the opening by which the log is known. And after a middle one, the time may not fall at all.
+**Still open:** That did not help such a router above another (`AFeedAboveAnotherMayHaveFewRowsAtFirst`). The first router's growth changes the opening by which the log is known. And after a middle one, the time may not fall at all.
 
 **Test:** `AStrayTimeDoesNotHideWhereTheNextFeedBegins` in `src/tools/ingest/pieces_test.cc`.

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from promises.nemesis import eventually
-from support.exporter_rows import CASES, UNSURE, A, B, Case, nfdump
+from support.exporter_rows import CASES, UNSURE, A, B, Case, T, iso, nfdump
 from support.plant import Cell, Kafka, await_cells, consumer_command, running
 from support.trial import TIDECP, StartCluster
 
@@ -93,5 +93,20 @@ def test_a_file_whose_sizes_were_sent_as_a_cell_goes_on(start_cluster: StartClus
     cluster, log = start_cluster(1, "--modes", 3, rank=2), tmp_path / "a.mtx"
     lines = [" %%MatrixMarket tensor coordinate real general", "50 50 50 30", *(f"1 2 {it} 1" for it in range(1, 31))]
     assert ingest(PREVIOUS, log, lines[:22], "--url", cluster.urls[0]).returncode == 0
+    done = ingest(TIDECP, log, lines, "--url", cluster.urls[0])
+    assert (done.returncode, " 10 sent" in done.stdout + done.stderr) == (0, True), done.stderr
+
+
+def test_palo_altos_cef_goes_on_though_its_threat_logs_no_longer_count(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, log = start_cluster(1, rank=2), tmp_path / "a.log"
+    lines = [
+        f"{iso(T + it)}Z pa CEF:0|Palo Alto Networks|PAN-OS|10|{kind}|1|src={A} dst={B} cn1={it + 1} cnt=1 spt=50000 "
+        f"dpt={2000 + it} proto=tcp cn3=0"
+        for it in range(30)
+        for kind in ("url|THREAT", "end|TRAFFIC")
+    ]
+    assert ingest(PREVIOUS, log, lines[:40], "--url", cluster.urls[0]).returncode == 0
     done = ingest(TIDECP, log, lines, "--url", cluster.urls[0])
     assert (done.returncode, " 10 sent" in done.stdout + done.stderr) == (0, True), done.stderr

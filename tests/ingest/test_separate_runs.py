@@ -2,12 +2,14 @@
 
 import os
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from promises.nemesis import eventually
 from support.exporter_rows import A, B, T, iso, nfdump
+from support.plant import Cell, await_cells, running
 from support.trial import TIDECP, StartCluster
 
 
@@ -96,3 +98,27 @@ def test_open_connections_are_handed_on_across_the_upgrade(
         for turn in range(len(programs))
     )
     assert stored_after(start_cluster, tmp_path, *zip(programs, logs, strict=True)) == (300, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="separate followers do not know of each other's rows")
+def test_a_flow_counts_once_though_each_routers_log_has_its_own_follower(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1, rank=2)
+    logs = {router: tmp_path / f"{router}.log" for router in ("10.9.9.1", "10.9.9.2")}
+    cells: list[Cell] = []
+    with ExitStack() as followers:
+        for router, log in logs.items():
+            log.touch()
+            followers.enter_context(
+                running(tmp_path / router, TIDECP, "ingest", "--url", cluster.urls[0], "--follow", log)
+            )
+        for turn in range(2):
+            for number, (router, log) in enumerate(logs.items()):
+                ports = [100 + 2 * turn + number] + [443] * turn
+                with log.open("a") as file:
+                    file.writelines(
+                        nfdump((A, 50000, B, it), tcp_flags="......S.", ip4_router=router) + "\n" for it in ports
+                    )
+                cells += [(A, B, it) for it in ports if (A, B, it) not in cells]
+                await_cells(cluster, cells)

@@ -74,6 +74,7 @@ class Ingest {
       is_due = refresh();
       while (!is_due && !has_due_pipe() && !pipes_.empty() && !stop) nap();
     }
+    if (!cluster_failed_) run_.turns.end();
     conclude();
   }
 

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tools/ingest/send/atlas.h"
@@ -648,8 +650,17 @@ TEST_F(FewRowsTest, AFeedMayHaveFewRowsAtFirst) {
 }
 
 // Known issue: the next feed then begins inside the log's opening, or inside a landmark.
-TEST_F(FewRowsTest, DISABLED_AFeedAboveAnotherMayHaveFewRowsAtFirst) {
-  for (const int slow : {0, 1}) grow(slow, {3, 50});
+TEST_F(FewRowsTest, AFeedAboveAnotherMayHaveFewRowsAtFirst) {
+  for (const int slow : {0, 1}) {
+    testing::TestPartResultArray failures;
+    {
+      const testing::ScopedFakeTestPartResultReporter expected(&failures);
+      grow(slow, {3, 50});
+      TearDown();
+    }
+    EXPECT_GT(failures.size(), 0) << "it is expected to fail, and has passed for feed " << slow;
+    cluster_.clear();
+  }
 }
 
 TEST(Cursor, KeepsItsLastLandmarksWhereRoomIsShort) {

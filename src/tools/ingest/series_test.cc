@@ -481,6 +481,33 @@ TEST_F(SeriesTest, TwoRoutersHourlyFilesKeepEachOthersLastingFlows) {
   EXPECT_EQ(cluster_.all().size(), 200);
 }
 
+TEST_F(SeriesTest, RoutersCopiesCountOnceIfTheirRunsGoSideBySide) {
+  struct Slow : FakeCluster {
+    Outside put(const Slot& slot, const std::string& cursor, std::optional<uint64_t> time,
+                const tensor::Entries& entries, bool can_split) override {
+      if (!entries.empty()) std::this_thread::sleep_for(200ms);
+      return FakeCluster::put(slot, cursor, time, entries, can_split);
+    }
+  } cluster;
+  {
+    std::vector<std::jthread> runs;
+    for (const int router : {1, 2, 3}) {
+      const std::string name = fmt::format("::{}", router);
+      add(name, {0, 0, "TCP,S", 1, name, 1000});
+      append(name, Rows{9, 0, "TCP,S", 1 + router, name}.text());
+      runs.emplace_back([&, name] {
+        Plan plan = plan_;
+        plan.paths = {folder_ / name};
+        Report report(stderr, false);
+        Watcher watcher(plan, report);
+        EXPECT_EQ(ingest(plan, watcher, cluster, report, stop_).failed_files, 0);
+      });
+    }
+  }
+  EXPECT_EQ(cluster.all().size(), 1030);
+  EXPECT_EQ(cluster.counted(), 1030);
+}
+
 TEST_F(SeriesTest, ManyRoutersEachGoOnFromTheirOwnLogs) {
   constexpr int kRouters = 80;
   for (const int start : {0, 300, 600, 900}) {

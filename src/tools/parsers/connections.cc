@@ -79,6 +79,15 @@ void Connections::begin_log(std::vector<Flow>& out) {
   if (held_.empty()) return;
   has_begun_ = true;
   if (setup_.recall && !past_->has_log()) {
+    std::vector<Start> starts;
+    for (const Held& it : held_) {
+      const std::optional<Sighting>& record = it.row.sighting;
+      if (!record || !may_be_copy(*record) || it.row.ends.rise > 0 || setup_.keeps_repeats)
+        continue;
+      starts.push_back(
+          {it.row.ends.key, record->start, record->observer, it.row.ends.src_is_first});
+    }
+    setup_.announce(span_, starts);
     for (const Handover& handover : setup_.recall(span_)) past_->take_over(handover);
   }
   follows_ = past_->begin_log(span_);

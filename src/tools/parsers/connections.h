@@ -48,6 +48,9 @@ class Connections {
     // and may be empty.
     std::function<std::vector<Handover>(const Span& start)> recall;
 
+    // It comes before that, with the first flows that another router may have seen too.
+    std::function<void(const Span& start, std::span<const Start> flows)> announce;
+
     // Whether other logs show that the firewall of this end logs beginnings.
     std::function<bool(const Sighting& end)> has_begins;
 

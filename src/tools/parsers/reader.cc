@@ -27,6 +27,11 @@ Reader::Reader(const Options& options, Setup setup)
           {.recall = setup.recall ? [this, recall = setup.recall](
                                         const Span& start) { return recall(start, header_); }
                                   : decltype(Connections::Setup::recall)(),
+           .announce =
+               [this, tell = std::move(setup.announce)](const Span& start,
+                                                        std::span<const Start> flows) {
+                 if (tell) tell(start.name(), flows, header_);
+               },
            .has_begins = [this, ask = std::move(setup.has_begins)](
                              const Sighting& end) { return ask && ask(end, header_); },
            .counted_late = [this, ask = std::move(setup.counted_late)](

@@ -43,6 +43,8 @@ class Reader {
 
     // As for Connections, with the log's header. They may be empty.
     std::function<std::vector<Handover>(const Span& start, std::string_view header)> recall;
+    std::function<void(uint32_t name, std::span<const Start> flows, std::string_view header)>
+        announce;
     std::function<bool(const Sighting& end, std::string_view header)> has_begins;
     std::function<std::shared_ptr<const CountedLate>(int64_t day, std::string_view header)>
         counted_late;

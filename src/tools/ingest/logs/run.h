@@ -5,6 +5,7 @@
 #include "tools/ingest/send/report.h"
 #include "tools/ingest/series/old_shelf.h"
 #include "tools/ingest/series/series.h"
+#include "tools/ingest/series/turns.h"
 
 namespace tidecp::ingest {
 
@@ -17,6 +18,7 @@ struct Run {
         atlas(catalog),
         neighbours(plan.options),
         roster(destination, plan),
+        turns(destination, plan, report),
         old_shelf(destination, plan),
         forerunners(catalog, neighbours, roster, plan),
         series(plan, neighbours, forerunners),
@@ -28,6 +30,7 @@ struct Run {
   Atlas atlas;
   Neighbours neighbours;
   Roster roster;
+  Turns turns;
   OldShelf old_shelf;
   Forerunners forerunners;
   Series series;

@@ -38,6 +38,7 @@ Scanner::Setup completed(Scanner::Setup setup, Run& run, const Memory& memory, b
   setup.reader.is_live = is_pipe || run.plan.follow;
   setup.reader.past = memory.past;
   setup.reader.recall = std::bind_front(&Forerunners::recall, &run.forerunners);
+  setup.reader.announce = std::bind_front(&Turns::await, &run.turns);
   setup.reader.has_begins = std::bind_front(&Forerunners::has_begins, &run.forerunners);
   setup.reader.counted_late = std::bind_front(&OldShelf::look_up, &run.old_shelf);
   setup.reader.most_waiting = kMostWaitingRows;
@@ -145,6 +146,7 @@ void Stream::store_roster() {
   const bool has_mark = file_ != nullptr && file_->opening.size() > 0;
   run_.roster.store(*handover, extent_, has_mark ? file_->opening.marks.front() : 0,
                     scanner_.reader().header());
+  run_.turns.end(scanner_.reader().header());
 }
 
 void Stream::tell_extent() {
