@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
-#include <sys/stat.h>
-
 #include <gtest/gtest-spi.h>
+#include <sys/stat.h>
 
 #include <random>
 

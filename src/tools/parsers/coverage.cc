@@ -312,11 +312,16 @@ Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t st
   const bool is_alone = ahead < std::min(step / 2, kWindow);
   const int64_t habit = is_alone ? std::min(step, std::exchange(clock.last_silence, step)) : 0;
   clock.pace = {.longest_step = std::max(clock.pace.longest_step, habit)};
-  if (!is_alone) {
+  // A device of an older series may show a gap that the log's others never had.
+  const bool is_stale =
+      clock.tracks[clock.current].is_at_seam && log_.goes_on && elapsed_in_log() > kWindow;
+  if (!is_alone && !is_stale) {
     for (Clock& other : std::views::values(clocks_)) {
       if (&other != &clock && lies_before_gap(other)) cross_gap(other);
     }
     log_.gap = {rows_, elapsed_, ahead};
+    log_.gap_times.push_back(elapsed_);
+    if (log_.gap_times.size() > kTellingRows) log_.gap_times.pop_front();
   }
   Track& track = begin_track(clock, end, end);
   track.is_after_gap = true;
@@ -362,7 +367,9 @@ void Coverage::lose(Loss loss, int64_t age, int64_t lag, int64_t until) {
 
 std::optional<int64_t> Coverage::time_of(uint32_t device) const {
   if (device == 0 || !is_own(device)) return {};
-  const Clock clock = at_end_of_log(clocks_.at(device));
+  const Clock& known = clocks_.at(device);
+  Clock clock = known.is_interface ? log_.clock : known;
+  if (clock.is_in_log) catch_up(clock);
   const Track& track = clock.tracks[clock.current];
   if (clock.tracks.size() > 1 && track.last - track.first < kWindow) return {};
   return track.reached;
