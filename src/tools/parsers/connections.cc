@@ -747,7 +747,7 @@ void Connections::give_last_verdict(Waiting& waiting) {
       waiting.doubt == Doubt::kProbed &&
       (waiting.may_lack_open ||
        (past_->may_have_last_acks() &&
-        (waiting.may_lack_closed || past_->coverage().has_gap_near(waiting.until - kMaxCutGap) ||
+        (waiting.may_lack_closed ||
          waiting.start - kMaxPacketGap - past_->longest_lag() <= waiting.since)));
   if (may_be_forgotten && !past_->volleys().settle(waiting.volley, waiting.row, false)) {
     standing = Standing::kUnsure;

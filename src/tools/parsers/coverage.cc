@@ -320,8 +320,6 @@ Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t st
       if (&other != &clock && lies_before_gap(other)) cross_gap(other);
     }
     log_.gap = {rows_, elapsed_, ahead};
-    log_.gap_times.push_back(elapsed_);
-    if (log_.gap_times.size() > kTellingRows) log_.gap_times.pop_front();
   }
   Track& track = begin_track(clock, end, end);
   track.is_after_gap = true;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -86,14 +85,6 @@ class Coverage {
   // The time that the logs have covered. It never falls, and no clock's error adds to it.
   int64_t elapsed() const { return elapsed_; }
 
-  // Whether a gap has shown just after that elapsed time. Late records may come before the first
-  // that shows it.
-  bool has_gap_near(int64_t elapsed) const {
-    return std::ranges::any_of(log_.gap_times, [&](int64_t it) {
-      return elapsed <= it && it <= elapsed + kMaxAnswerTime;
-    });
-  }
-
   // Whether the log in hand has its newest rows first, and has shown all from `time` up to its top.
   bool has_descended_to(int64_t time) const {
     return log_.descent.is_unbroken && log_.earliest + kWindow < std::min(time, log_.first);
@@ -146,10 +137,9 @@ class Coverage {
   struct Log {
     uint64_t first_row = 0;
     int64_t first_elapsed = 0;
-    int64_t whole_since = 0;        // In elapsed time.
-    std::optional<Gap> gap;         // Its last.
-    std::deque<int64_t> gap_times;  // The elapsed times of its latest.
-    int64_t first = 0;              // This and the next three are ends.
+    int64_t whole_since = 0;  // In elapsed time.
+    std::optional<Gap> gap;   // Its last.
+    int64_t first = 0;        // This and the next three are ends.
     int64_t earliest = 0;
     int64_t latest = 0;
     int64_t previous = 0;

@@ -60,9 +60,12 @@ class Past {
     return coverage_.has_lost(Coverage::Loss::kOpen, record.start - kMaxSilence);
   }
 
-  // The same for one that had just closed.
+  // The same for one that had just closed. Late records at a log's start may hide a missing log
+  // that is as long as their wait.
   bool may_lack_closed(const Sighting& record) const {
-    return is_scattered_ ||
+    const bool may_follow_gap =
+        has_last_acks_ && coverage_.elapsed_in_log() <= longest_lag_ + kMaxAnswerTime;
+    return is_scattered_ || may_follow_gap ||
            coverage_.has_lost(Coverage::Loss::kClosed, record.start - kMaxPacketGap);
   }
 
