@@ -1,6 +1,7 @@
 // Which logs share their connections, where there are several devices, or files that come late.
 
 #include <absl/strings/escaping.h>
+#include <gtest/gtest-spi.h>
 
 #include "flows/timestamp.h"
 #include "tools/ingest/send/cursor.h"
@@ -506,6 +507,17 @@ TEST_F(SeriesTest, RoutersCopiesCountOnceIfTheirRunsGoSideBySide) {
   }
   EXPECT_EQ(cluster.all().size(), 1030);
   EXPECT_EQ(cluster.counted(), 1030);
+}
+
+// Known issue: records that have waited 300 s go on from the last log but one with no pause.
+TEST_F(SeriesTest, AGapAsLongAsAnIdleTimeoutShowsAtOnce) {
+  const auto calls = [](int start) { return Rows{start, 0, "TCP,S", 2, "::9", 300, 1}.text(); };
+  write("a", kHeader + calls(0));
+  send();
+  write("b", kHeader + Rows{305, 10, "UDP,", 1, "::9", 1}.text() + calls(600));
+  send("b");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.counted(), 600) << "the tunnel's end has counted",
+                          "the tunnel's end");
 }
 
 TEST_F(SeriesTest, ManyRoutersEachGoOnFromTheirOwnLogs) {
