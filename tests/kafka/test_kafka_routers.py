@@ -71,13 +71,13 @@ def test_a_reply_between_like_ports_may_take_another_router(tmp_path: Path, dela
 
 def test_a_key_other_than_the_exporter_is_no_key(tmp_path: Path) -> None:
     """Each minute of a tunnel has a key of its own, which leads to its partition."""
-    lead = [(T + it, ROUTERS[it % PARTITIONS], call(ROUTERS[0], (A, 40000 + it, B, 22), T + it)) for it in range(300)]
+    lead = [(T + it, ROUTERS[it % PARTITIONS], call(ROUTERS[0], (A, 40000 + it, B, 22), T + it)) for it in range(600)]
     tunnel = [
         (it + 60, ROUTERS[at], call(ROUTERS[0], (A, 50000, B, 1194), it, last=iso(it + 60), proto=17))
         for at, it in enumerate(range(T + 300, T + 300 + 60 * PARTITIONS, 60))
     ]
     rows = rows_of(tmp_path, [*lead, *tunnel])
-    assert rows[A, 22] == 300
+    assert rows[A, 22] == 600
     assert rows[A, 1194] <= 1 <= rows[A, 1194] + rows[A, 1194 + UNSURE]
 
 
