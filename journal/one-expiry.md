@@ -39,6 +39,7 @@ The first four options were weighed on paper. The cost is one small record for e
 ## What I got wrong
 
 - I took the later of a restored bin's old date and the clock. Seven seeds then kept their bins, because the first cluster's clocks had been 13 hours ahead. The root now dates them.
+- With no busy bin at all, a lone row before a trickle then waited with the trickle, which an older test of `ingest` showed. The first window passes such strays.
 - The first idle bin after a run could still end the span, if two packs made it look busy.
 - I counted all light bins before the first traffic towards the ten cells that make them wait. A log that begins with a few long connections in each of three hours then held up a whole load, which four older scenarios showed. Only bins with a gap after them count.
 

@@ -94,6 +94,21 @@ std::vector<Run> find_runs(const Traffic& traffic, const Account& account,
   return runs;
 }
 
+// Where a trickle begins, if a few stray cells and a silence come before it. Otherwise it is 0.
+uint64_t start_after_strays(const Traffic& traffic, const Account& account) {
+  const auto is_busy = [](const auto& bin) { return bin.second >= kLeastCells; };
+  if (!traffic.filed.empty() || std::ranges::any_of(account.cells, is_busy)) return 0;
+  int64_t earlier = 0;
+  uint64_t last = 0;
+  for (const auto& [time, cells] : account.cells) {
+    if (earlier >= kLeastCells) break;
+    if (earlier > 0 && last < last_gap_before(traffic, time.low)) return time.low;
+    earlier += cells;
+    last = time.low;
+  }
+  return 0;
+}
+
 // Whether the bins that an earlier release stored came from a feed that is dated now. Either such
 // rows would still continue their traffic, or the cluster is as old as that traffic's end, which
 // the clocks have within the history.
@@ -185,6 +200,11 @@ SpanEnd choose_end(const Traffic& traffic, Span span, ledger::ArrivalBook arriva
   // Until cells are counted, they are taken to be in a new bin, and to close no gap.
   for (const auto& [times, cells] : account.uncounted) {
     if (const auto bin = arrivals.first_new_bin(times, 0, width)) arrivals.bins[*bin] = {clock};
+  }
+  // Only the first window passes them, or a sparse trickle would go a few cells at a time.
+  if (traffic.stored_end == 0) {
+    arrivals.released_before =
+        std::max(arrivals.released_before, start_after_strays(traffic, account));
   }
   const Ages ages(arrivals, bins * width, clock);
 

@@ -193,6 +193,7 @@ TEST(Gap, TheSameCellsInTwoPacksDoNotCloseIt) {
 
 TEST(Gap, AFewStraysBeforeAllTrafficHoldNothing) {
   EXPECT_EQ(new_window(with_run({{3, 2}, {20, 1}}, 50, 60, 1000)), 57);
+  EXPECT_EQ(new_window(with_run({{3, 2}}, 50, 54, 3)), 48);
 }
 
 TEST(Gap, BinsGoOnceTheyHaveBeenStoredForTheSpansLength) {
