@@ -20,7 +20,7 @@ One node, one run each, on seeds that no rule was tuned on. The runs have all ch
 | The capture `one-host-72h`: findings | 211 | 215. The four new ones may be replies, and come last |
 | The capture `three-hosts-labelled`, and the sample of nfdump | 27 and 0 | 27 and 0 |
 
-So no rule in the manual had to be narrowed. The surveys' time was not measured.
+So no rule in the manual had to be narrowed. `survey_bench 8000000 24 1`, twice each on a busy machine, took 95 and 102 ns a cell for a full survey before, and 96 and 101 after.
 
 ## A sweep and its guesses in one load
 
