@@ -57,7 +57,7 @@ Open contests in every refresh took the standard stream from 170,000 entries a c
 
 **Raking made a phantom on a fine core.** A drawn scene at rank 4 had 0.971 with a grain of 0.08. A community of energy 47,000 weighed 135,000 on every core, and displaced a pattern of 65,000. It shared its port with light pairs, which a core leaves out, and raking raised its weights to make up the port's slice. A slice that lacks over three standard errors is no longer raked. The one party that followed had missed the pattern too, so after a load or a false lead of an allowance three must be idle.
 
-**The bar for folds was too high for one party.** At rank 128, with about 50 webs of crossing scans beside a dense service, the ratio slid from 1.018 to 0.985 over 35 refreshes. A fold must lead by an allowance, and a party shows only a part of that. Open contests now ask for a fifth.
+**The bar for folds was too high for one party.** At rank 128, with about 50 webs of crossing scans beside a dense service, the ratio slid from 1.018 to 0.985 over 35 refreshes. A fold must lead by an allowance, and a party shows only a part of that. Open contests now ask for a fifth, and the worst of that scene's 17 versions then had 0.9993 of an independent refit.
 
 **A core that found nothing left a model of zeros,** for which nothing "matters". Such a core now counts as coarse.
 
@@ -67,10 +67,10 @@ Not tried: drawing labels by the residual, which a service's random holes would 
 
 ## Results
 
-The five scripts that showed the bugs had 0.995, 1.000, 1.000, 1.000 and, for shared services, 0.988.
+The five scripts that showed the bugs had 0.997, 1.000, 1.000, 1.000 and, for shared services, 0.988. Both sets of real logs had 0.998 or more of `verify`'s best refit.
 
 Drawn scenes had 3 to 6 million cells, 24 to 2,000 bins, ranks 4 to 128, both kinds of factors, all kinds of values, late rows, and 1 to 8 nodes. Some had expiry, and one a kill. Seven versions of each were judged against the planted model.
-Of 17 scenes, played as the rules were built, one missed: the phantom above. The worst of the others had 0.993.
+Of 15 scenes, played as the rules were built, one missed: the phantom above. The worst of the others had 0.993. Four new scenes after the last change had 0.996 at worst.
 
 | Scene | 0.8.0 | 0.7.0 | Now |
 |---|---|---|---|
@@ -78,7 +78,9 @@ Of 17 scenes, played as the rules were built, one missed: the phantom above. The
 | 24 bins, rank 8, raw counts | | 0.996, 102 | 0.996, 101 |
 | 336 bins, nonnegative, raw counts | | 1.000, 124 | 1.000, 257 |
 
-The last row ran under that limit of 330 MB, and before upset searches stopped being repeated. On the standard stream at 25M cells the grain was 0.05 of what matters, and the refresh that we traced held no open contest.
+The last row ran under that limit of 330 MB, and before upset searches stopped being repeated.
+
+The standard stream held no open contest. One node took 52.2 and 49.8 s for `generate --entries 30M`, against 46.8 and 46.0 for 0.8.0, side by side and at the same fit. That includes the cost of [rows that keep up](bugs/K8.md#at-any-size), which we did not measure apart there.
 
 ## What stays
 
