@@ -286,9 +286,31 @@ void Supervisor::choose_among(absl::FunctionRef<bool(NodeId)> is_eligible) {
   choice_ = choose_of_one_release(candidates, state_, reports_);
 }
 
+// Whether it is kept out for a fault, and the chosen workers are a majority by themselves.
+bool Supervisor::does_without(NodeId node) const {
+  const fragments::NodeSet voters = state_.roster.voters();
+  const fragments::NodeSet chosen(choice_.workers);
+  return (lossy_.contains(node) || setbacks_.keeps_out(node) ||
+          env_.now() < suspicion_.barred_until(node)) &&
+         !chosen.contains(node) && 2 * chosen.count_in(voters) > voters.size();
+}
+
+// A node that has booted since the attempt began counts as up, so every save would wait for it.
+// Only a new attempt ends that. One that may be needed as a holder stays.
+bool Supervisor::must_dismiss_bad_node() {
+  const bool has_any = roll_.any_member([this](NodeId node) {
+    return !state_.is_worker(node) && state_.roster.find(node)->booted_at > state_.work.attempt &&
+           does_without(node);
+  });
+  if (!has_any) no_bad_node_at_ = env_.now();
+  return env_.now() > std::max(no_bad_node_at_, elected_at_) + silence_limit(roll_.size()) &&
+         ledger::Safety(state_).is_all_safe();
+}
+
 std::optional<ledger::Record> Supervisor::next_attempt() {
   const Time now = env_.now();
-  const Cause cause = find_cause(roll_, choice_);
+  const Cause cause = std::max(find_cause(roll_, choice_),
+                               must_dismiss_bad_node() ? Cause::kPlanned : Cause::kNone);
   if (cause == Cause::kNone || choice_.lacks_memory) {
     wanted_since_.reset();
     return std::nullopt;
@@ -411,6 +433,7 @@ void Supervisor::enlist() {
   const uint64_t term = ledger_.consensus().term();
   for (size_t enlisted = 0; enlisted < kEnlistedAtOnce; ++enlisted) {
     std::vector<NodeId> nodes = standbys_to_enlist(roll_);
+    std::erase_if(nodes, [this](NodeId node) { return does_without(node); });
     if (nodes.empty()) nodes = holders_to_enlist();
     if (nodes.empty()) return;
     const ledger::Member member = *state_.roster.find(nodes.front());

@@ -36,6 +36,8 @@ class Supervisor {
   void choose_among(absl::FunctionRef<bool(NodeId)> is_eligible);
 
   std::optional<ledger::Record> next_attempt();
+  bool does_without(NodeId node) const;
+  bool must_dismiss_bad_node();
   void weigh_failure();
   void find_breaking_nodes();
   void bar_badly_linked_workers();
@@ -66,6 +68,7 @@ class Supervisor {
   Time breaks_weighed_at_;
   fragments::NodeSet lossy_;  // With those.
   Time convicted_at_;         // When a further worker was last among them.
+  Time no_bad_node_at_;       // When none last counted as up.
   Choice choice_;
   std::optional<Time> wanted_since_;    // When a new attempt became due.
   Cause gravest_cause_ = Cause::kNone;  // Since then.

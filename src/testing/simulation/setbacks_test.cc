@@ -100,6 +100,24 @@ TEST_F(HalfBroken, ANodeBehindASlowLinkIsLeftOut) {
   }
 }
 
+TEST_F(HalfBroken, ANodeThatRestartsWithItsFaultIsNotWrittenTo) {
+  found_under_load(3);
+  const NodeId far = followers(1).front();
+  world().fabric().delay(far, 1s);
+  ASSERT_TRUE(leaves_out({far}, 60s));
+  const BootId boot = state().roster.find(far)->boot;
+  cluster().stop(far);
+  cluster().start(far);
+  ASSERT_TRUE(world().run_until([&] { return state().roster.find(far)->boot != boot; }, 60s, 10ms));
+  const auto is_away = [&] { return state().roster.find(far)->booted_at < state().work.attempt; };
+  ASSERT_TRUE(world().run_until(is_away, 10s, 10ms));
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  expect_versions({far}, 30s, 5s);
+  EXPECT_FALSE(state().is_worker(far));
+  EXPECT_EQ(state().work.attempt, attempt);
+  world().fabric().heal();
+}
+
 // Each candidate would connect to every node.
 TEST_F(HalfBroken, ALateLeaderOfASparseClusterHandsOverToOneCandidate) {
   found_sparse();
