@@ -96,7 +96,8 @@ HistoryView Repacker::stripes_at_turn(uint64_t turn) const {
     if (!may_write) continue;
     view.late.push_back(late);
     entries += late.stripe.entries;
-    if (entries >= policy_.fold_entries) return view;
+    // A fold needs room beside its stripes, so on full disks each goes alone, and at once.
+    if (entries >= policy_.fold_entries || state_.refusal() == ledger::Refusal::kDisk) return view;
     is_due |= late.serial <= waited || late.stripe.damaged || state_.roster.changing;
   }
   if (is_due) return view;

@@ -191,6 +191,36 @@ TEST_F(Sealed, DeferredPeriodsCountOnceAfterASecondRecoveryRestoresThem) {
   }
 }
 
+class OneMoreCount : public Sealed {
+ protected:
+  // Whether a recovery after that count leaves the old periods to the background, in some seed.
+  bool lets_old_periods_wait(double count) {
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      stream(5, seed, 0);
+      EXPECT_TRUE(clients().finish(120s));
+      tensor::Entries row(flows::kFlowModes);
+      Key newest;
+      for (const Batch& batch : std::views::values(clients().history().batches))
+        newest = std::max(newest, std::ranges::max(batch.contents[0].keys.back()));
+      row.append({{0, 0}, {0, 0}, {0, 0}, newest}, count);
+      clients().send_in_background(clients().new_batch("one", row));
+      world().run_for(30s);
+      cluster().stop(3);
+      world().run_for(30s);
+      cluster().start(3);
+      if (cluster().marks()["restored the old periods of the lost tiles in s"] > 0) return true;
+      trial_->conclude();
+    }
+    return false;
+  }
+};
+
+TEST_F(OneMoreCount, AWholeOneLetsOldPeriodsWait) { EXPECT_TRUE(lets_old_periods_wait(1)); }
+
+TEST_F(OneMoreCount, DISABLED_AFractionLetsOldPeriodsWait) {
+  EXPECT_TRUE(lets_old_periods_wait(0.5));
+}
+
 TEST_F(Sealed, EveryLocalCopyMayBeEmpty) {
   stream_and_rest(3);
   restart_all([](Bytes& copy) { copy.clear(); });
