@@ -62,10 +62,10 @@ def test_cursors_do_not_fill_a_node(start_cluster: StartCluster) -> None:
 
 @pytest.mark.usefixtures("at_scale")
 def test_a_restore_of_many_cursors_keeps_within_the_limit(start_cluster: StartCluster, tmp_path: Path) -> None:
-    limit_mb, logs = 120, 60_000
-    source, target = start_cluster(1, rank=2), start_cluster(1, "--memory-limit-mb", limit_mb, rank=2)
+    limit_mb, logs = 120, 84_000
+    source, target = start_cluster(1, rank=2), start_cluster(3, "--memory-limit-mb", limit_mb, rank=2)
     send_logs(source, range(logs))
     tidecp("backup", "--url", source.urls[0], tmp_path / "backup")
     tidecp("restore", *TAKE_OVER, "--url", target.urls[0], tmp_path / "backup")
     check_logs(target, logs)
-    assert peak_bytes(target.nodes[0]) / MIB <= limit_mb
+    assert max(map(peak_bytes, target.nodes)) / MIB <= limit_mb
