@@ -42,6 +42,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [The 2% in 0.8.0](the-two-percent-in-0.8.0.md)
 - [Recruits, and looks that sweep](recruits.md)
 - [Why threads did not shorten a refresh, and when a loop calls a helper](threads-of-a-refresh.md)
+- [What a core may clear](what-a-core-may-clear.md)
+- [The judge of the fit](judge-of-the-fit.md)
 
 ## The gate and the pace
 
@@ -104,6 +106,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Sixteen bytes of disk, and when to save](disk.md)
 - [The memory of a load](memory-of-a-load.md)
 - [The margin of small nodes](margin-of-small-nodes.md)
+- [The memory of requests](memory-of-requests.md)
+- [A reserve on the disk for spilling](spill-reserve.md)
 
 ## Retention and the history
 
@@ -115,6 +119,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [A month of history that can be used](history-index.md)
 - [Queries](queries.md)
 - [The first rows of a result that is too large](first-rows.md)
+- [Expiry is decided once, and checked again](one-expiry.md)
 
 ## Agreement and the ledger
 
@@ -147,6 +152,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Jobs beside a feed on 1,000 nodes](jobs-beside-a-feed.md)
 - [Decoding once, for all readers](decoding-once.md)
 - [Losing a machine of a sparse cluster](losing-a-machine.md)
+- [Judging a link by the traffic that it must carry](bad-links.md)
 
 ## Backups and upgrades
 
@@ -170,6 +176,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Readers](readers.md)
 - [Exports, deep lists of labels, and Python's addresses](client-speed.md)
 - [The fixed costs of a cluster](fixed-costs.md)
+- [Receipts: a lost message costs a resend](receipts.md)
 
 ## Counting each row once
 
@@ -190,6 +197,10 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Kafka: accounting for every offset](kafka-gaps.md)
 - [Fields that were not read](exporters-fields.md)
 - [The speed of `ingest` on one large log](ingest-speed.md)
+- [A clock for each device](a-clock-for-each-device.md)
+- [What a cap forgets becomes doubt](forgetting-becomes-doubt.md)
+- [Routers in different partitions](routers-in-different-partitions.md)
+- [One log, any token](one-log-any-token.md)
 
 ## Findings and patterns
 
@@ -213,6 +224,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Hosts that behave like a given one](similar-hosts.md)
 - [Why a full survey still reads the window](surveys-and-the-window.md)
 - [Surveys on large teams](surveys-on-large-teams.md)
+- [Exceptions to the rules of findings](exceptions-to-the-rules.md)
+- [Patterns follow from the stored cells](patterns-from-cells.md)
 
 ## Sites, access and the console
 
@@ -227,6 +240,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Errors have codes, and refusals have causes](error-codes.md)
 - [Sign-in through an identity provider](sign-in.md)
 - [Certificates, SIGHUP and other people's servers](reloading.md)
+- [A customer's view is built from its own hosts](bound-views.md)
 
 ## Tests and checks
 
