@@ -48,3 +48,24 @@ That refit is a real model, so a ratio under 0.98 is a real miss. It is not the 
 
 ## The count
 
+All runs had three cores of an overloaded machine, which is what bounded their number. Scenes had 3M cells and 17 judged versions, unless the row says otherwise.
+
+| Program | Seeds | Versions | Missed | Under 0.99 | Worst |
+|---|---|---|---|---|---|
+| 0.8.0, four versions a scene | 2, 3, 7, 8 | 16 | 4 | 5 | **0.894**, seed 7 |
+| 0c40a069, the four rules | 7 | 17 | 0 | 0 | 0.9996 |
+| The same | 101 to 109, and 111 | 170 | 0 | 5 | 0.985, seed 105 |
+| The same, with 0.7.0 as a rival | 201, 202 | 34 | 0 | 1 | 0.9896, seed 202 |
+| The same, 100M cells on three nodes | 8 | 3 | 0 | 0 | 1.000 |
+| f9460c3c | 121 to 130 | 170 | 0 | 0 | 0.9926, seed 123 |
+
+- Seeds 110, 112, 203 and 131 to 133 were cut off unfinished, and are not counted. They may be the costlier ones.
+- Seed 105 slid from 1.018 to 0.985 as crossing scans came in. That led to a lower bar for folds in f9460c3c, so it is now a seed that was tuned to.
+- The rows of 0c40a069 were mostly judged before the refit got more widths for shared services and for drift. The first versions of seeds 103 and 107 led it by 7% and 5% before, and by 0% and 1% after. Where a version leads by so much, a pass shows little.
+- 0.7.0's model beat the NumPy refit in 4 of 34 versions. In one that moved the worst ratio, from 0.9900 to 0.9896.
+- The scene of 100M cells took 17 core-minutes, and 11 GB in the largest process. A billion cells would need a generator that does not hold them all.
+- Of CI's three seeds, 0.8.0 fails seed 7, with 0.944, and passes seed 14. The other two are there for three nodes, failures and shared services.
+
+**Still to do:** the aim is 1,000 versions of 60 new scenes, all against 0.7.0 too, and one at a billion cells. This goes on towards it:
+
+    ./dev bench drawn_fit results --seeds $(seq 1000 1059) --jobs 8 --rival OLD/build/tidecp
