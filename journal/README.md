@@ -244,6 +244,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 
 ## Tests and checks
 
+- [Tests that changed since 0.8.0](changed-tests-since-0.8.0.md)
 - [Simulating whole nodes](simulation.md)
 - [Checking the promises from outside](promises.md)
 - [Fuzzing the decoders](fuzzing.md)

@@ -82,3 +82,9 @@ What could still be done:
 | Each backup holds a secret whose hash the original keeps. Promotion reveals it, and clients or the promoted cluster pass it on. The original then refuses batches until an admin says otherwise | This meets the objections to both rejected ways: a collector cannot forge it, it needs none of the original's keys, and it means nothing to another cluster | A feature and a new format. Whoever can read a backup could stop the intake |
 | A cluster that was wholly down or paused for long takes no batch until an admin confirms it | It covers an original that comes back after an outage, and the test's pause, but no cut | No unattended restart after a long outage |
 | An optional lease, which `promote` waits out | The only one of these that holds during a cut | A healthy cluster stops whenever the lease's giver is out of reach |
+
+## After the review
+
+- Both deleted scenes of the 2% are ordinary tests at scale again, and `test_paging.py` is back.
+- The expected failure of a small batch waits up to 150 s for its bytes, and the test of many addresses checks the sign-in's status.
+- The manual says to back up an original before emptying its folders.

@@ -44,7 +44,7 @@ That refit is a real model, so a ratio under 0.98 is a real miss. It is not the 
 
 **A wrong guess:** that shared services always want three components or more. At rank 4 the version then led the refit by 6% (seed 103). The refit now tries one and two as well.
 
-`large_fit.py` and `creeping_fit.py` are deleted. Their near ties, drift, crossing scans and holes are now drawn. Chains of crossings are not, nor are patterns of different islands that share a source. `sudden_fit.py` and the tests in `src/cp/scenes` still have those, on small tensors.
+`large_fit.py` and `creeping_fit.py` were deleted, and came back since two bugs' first cases need them. Their near ties, drift, crossing scans and holes are now drawn. Chains of crossings are not, nor are patterns of different islands that share a source. `sudden_fit.py` and the tests in `src/cp/scenes` still have those, on small tensors.
 
 ## The count
 

@@ -8,4 +8,4 @@
 
 **Fixed:** by [the search on a core](../search-on-a-core.md#what-failed-and-wrong-guesses), which runs 32 and regrows lost columns.
 
-**Test:** `test_a_large_nonnegative_scene_of_near_ties`, in `tests/model/test_fit.py`, with `--issues-at-scale`.
+**Test:** `test_a_large_nonnegative_scene_that_once_fell_short`, in `tests/model/test_fit.py`, with `--issues-at-scale`.

@@ -248,6 +248,7 @@ def test_many_addresses_cannot_keep_others_from_signing_in(visitor: Visitor, add
             for stranger in strangers * each:
                 pool.submit(stranger.post, "/sign-in/finish", **tab, code="stall")
             eventually("the strangers' calls", lambda: len(provider.stalled) >= 16)
-            assert wait([pool.submit(visitor.sign_in)], timeout=3 if each > 1 else 8).done
+            assert wait([signed_in := pool.submit(visitor.sign_in)], timeout=3 if each > 1 else 8).done
+            assert signed_in.result()[0] == 200
         finally:
             provider.may_go_on.set()

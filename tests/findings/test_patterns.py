@@ -137,10 +137,10 @@ def test_a_sweep_of_public_and_own_hosts_is_whole_for_each_site(secured: Secured
 def test_late_flows_count_and_silence_lowers_a_score_whatever_strays_come(start_cluster: StartCluster) -> None:
     cluster, before = attacked(start_cluster)
     assert put(cluster, "p/1", row(WORM, "10.3.0.1", 445, 5, 1000)).status == 200
-    eventually("the late flows", lambda: by_source(patterns(cluster))[WORM]["counts"]["flows"] == 1075)
+    eventually("the late flows", lambda: bool(by_source(patterns(cluster))[WORM]["counts"]["flows"] == 1075))
 
     strays = row(WORM, VICTIM, 22, 90_000) + row(WORM, VICTIM, 22, 90_001)
     assert put(cluster, "p/2", usual(range(6, 40)) + strays).status == 200
     fresh = before[SCANNER]["score"]
-    eventually("a lower score", lambda: by_source(patterns(cluster))[SCANNER]["score"] < fresh / 3)
+    eventually("a lower score", lambda: bool(by_source(patterns(cluster))[SCANNER]["score"] < fresh / 3))
     assert by_source(patterns(cluster))[SCANNER]["id"] == before[SCANNER]["id"]

@@ -15,8 +15,8 @@ from support.trial import StartCluster, batches_of, deliver, tidecp
 MOST_BYTES = 500_000
 # What a pause sets off has begun by then. On a slow machine less has, which fails nothing.
 SHORT_PAUSE_SECONDS = 6
-# After a few rows, the search for patterns waits for a pause of 45 s.
-LONG_PAUSE_SECONDS = 52
+# After a few rows, the search for patterns waits for a pause of 45 s. A slow machine needs longer for it.
+LONG_PAUSE_SECONDS = 150
 OPEN_HOURS_ARE_SEARCHED_WHOLE = pytest.mark.xfail(
     reason="a search for patterns sends bytes that follow the open hours", raises=AssertionError, strict=True
 )
@@ -56,8 +56,9 @@ def test_a_small_batch_costs_few_bytes_with_all_that_follows_it(
         version: int = deliver(client, ("small", seq), body).reply["version"]
         eventually("its version", lambda: (client.read(client.good_node())[0].version or 0) >= version)
         eventually("its survey", is_surveyed)
-        time.sleep(seconds)
-        sent = all_bytes_sent() - before
+        end = time.monotonic() + seconds
+        while (sent := all_bytes_sent() - before) < MOST_BYTES and time.monotonic() < end:
+            time.sleep(0.5)
         print(f"batch {seq} cost {sent:.0f} bytes")
         return sent < MOST_BYTES
 

@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import re
+import subprocess
 
 import numpy as np
 import pytest
@@ -14,7 +15,7 @@ from promises.model import Models
 from promises.nemesis import eventually
 from promises.refit import REFITTERS, Refitter
 from promises.workload import FIRST_HOUR, HEADER, Workload
-from support.trial import StartCluster, generated_batches, judge, publish, run, tidecp
+from support.trial import ROOT, StartCluster, generated_batches, judge, publish, run, tidecp
 
 SEED = int(os.environ.get("TIDECP_FIT_SEED", "1"))
 
@@ -144,3 +145,13 @@ def test_a_tensor_of_rank_one_is_fitted_at_any_scale(start_cluster: StartCluster
     publish(client, "p", ["\n".join([HEADER, *flows(400, scale), ""])])
     verified = json.loads(tidecp("verify", "--url", cluster.urls[0], "--json"))
     assert min(verified[f"{kind}_fit"] for kind in ("reported", "exact", "continued", "random", "seeded")) > 0.99
+
+
+@pytest.mark.usefixtures("at_scale")
+@pytest.mark.parametrize(
+    "scene",
+    ["large_fit --seeds 618 88020", "creeping_fit --scenes holed --seeds 774012 --ahead 2"],
+    ids=["near ties", "shared services"],
+)
+def test_a_large_nonnegative_scene_that_once_fell_short(scene: str) -> None:
+    assert subprocess.call([ROOT / "dev", "bench", *scene.split(), "--factors", "nonnegative"]) == 0
