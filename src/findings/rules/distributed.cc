@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <deque>
 #include <ranges>
 
 #include "findings/rules/likeness.h"
@@ -21,6 +22,55 @@ struct StoredShare {
   Share::Habit habit = Share::Habit::kSingle;
   std::vector<std::pair<uint64_t, KeySet>> bins;
 };
+
+// Squads as they are sent, which takes a fraction of their memory.
+struct PackedSquads {
+  Bytes bytes;
+
+  Squads unpack() const { return bytes.empty() ? Squads() : wire::decode<Squads>(bytes); }
+
+  void add(const Squads& more) {
+    Squads all = unpack();
+    all.add(more);
+    bytes = wire::encode(all);
+    bytes.shrink_to_fit();
+  }
+  void add(const PackedSquads& other) { add(other.unpack()); }
+
+  void write(wire::Writer& writer) const { writer.raw(bytes.data(), bytes.size()); }
+  static PackedSquads read(wire::Reader& reader) {
+    const BytesView all = reader.rest();
+    reader.get<Squads>();
+    return {Bytes(all.substr(0, all.size() - reader.rest().size()))};
+  }
+};
+
+// A sum costs as much as it is large, so shares wait until they have half of its bytes.
+Sums<Subject, PackedSquads> squads_of(std::span<const Subject> targets,
+                                      absl::FunctionRef<void(ShareVisitor)> stream) {
+  constexpr size_t kLeastBytes = 1 << 16;
+  Sums<Subject, PackedSquads> sums;
+  std::map<Subject, wire::Writer> waiting;
+  const auto add_waiting = [&](const Subject& target) {
+    const Bytes bytes = waiting.extract(target).mapped().take();
+    std::deque<Share> shares;
+    std::vector<const Share*> all;
+    for (wire::Reader reader(bytes); !reader.rest().empty();)
+      all.push_back(&shares.emplace_back(reader.get<Share>()));
+    sums.values[target].add(Squads::of(target, all));
+  };
+  stream([&](const Shares& shares) {
+    for (const auto& [target, share] : shares) {
+      if (!std::ranges::binary_search(targets, target)) continue;
+      wire::Writer& own = waiting[target];
+      own.put(share);
+      if (own.size() > std::max(kLeastBytes, sums.values[target].bytes.size() / 2))
+        add_waiting(target);
+    }
+  });
+  while (!waiting.empty()) add_waiting(Subject(waiting.begin()->first));
+  return sums;
+}
 
 // The first clients of a pool also seem to divide it, though some of them already meet.
 bool may_be_clients(const Subject& target, const Probes& probes) {
@@ -165,18 +215,11 @@ std::vector<Subject> choose_targets(Team& team, const std::map<Subject, CrewSize
 }
 
 std::vector<Packed> distributed_scans(Team& team, std::span<const Subject> targets,
-                                      std::span<const Shares* const> shares) {
-  std::map<Subject, std::vector<const Share*>> by_target;
-  for (const Shares* of_source : shares) {
-    for (const auto& [target, share] : *of_source) {
-      if (std::ranges::binary_search(targets, target)) by_target[target].push_back(&share);
-    }
-  }
-  Sums<Subject, Squads> mine;
-  for (const auto& [target, own] : by_target) mine.values[target] = Squads::of(target, own);
+                                      absl::FunctionRef<void(ShareVisitor)> stream) {
+  const Sums<Subject, PackedSquads> all = sum(team, squads_of(targets, stream));
   std::vector<Packed> scans;
-  for (const auto& [target, squads] : sum(team, mine).values) {
-    if (const std::optional<Probes> scan = squads.scan_of(target))
+  for (const auto& [target, squads] : all.values) {
+    if (const std::optional<Probes> scan = squads.unpack().scan_of(target))
       scans.push_back(Packed::of(describe(target, *scan)));
   }
   return scans;

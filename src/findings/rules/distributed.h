@@ -2,6 +2,8 @@
 
 // A distributed scan is divided among sources, each of which may do too little to be a scanner.
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "findings/rules/passes.h"
@@ -62,9 +64,11 @@ struct CrewSize {
 std::vector<Subject> choose_targets(Team& team, const std::map<Subject, CrewSize>& mine,
                                     std::vector<Subject>& crowded_out);
 
-// Collective. The scans that all members' shares in those targets make up, on the root.
+// Collective. The scans that all members' shares in those targets make up, on the root. `stream` is
+// called once, and passes on those of each source. They are summed as they come.
+using ShareVisitor = absl::FunctionRef<void(const Shares&)>;
 std::vector<Packed> distributed_scans(Team& team, std::span<const Subject> targets,
-                                      std::span<const Shares* const> shares);
+                                      absl::FunctionRef<void(ShareVisitor)> stream);
 
 // The scan of these shares, if they have sources and targets enough, however they divide those.
 std::optional<Finding> scan_if_wide(const Subject& target, std::span<const Share* const> shares);

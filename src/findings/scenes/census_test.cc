@@ -1,6 +1,7 @@
 // Full surveys that read and send only what a change calls for.
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "findings/scenes/traffic_test.h"
 #include "sealed/test_files.h"
@@ -317,6 +318,50 @@ TEST(Census, ReadsAgainTheCluesThatItHasNoMemoryFor) {
       }));
     });
   }
+}
+
+// A team of one, which looks at the heap whenever it is sent something.
+struct WeighingTeam final : Team {
+  WeighingTeam() : Team({0}, 0) {}
+
+  static size_t heap_bytes() {
+    const auto heap = mallinfo2();
+    return heap.uordblks + heap.hblkhd;
+  }
+
+  std::vector<Bytes> exchange(std::vector<Bytes> outgoing) override { return outgoing; }
+  Bytes reduce(Bytes mine, Merge /*merge*/) override { return broadcast(std::move(mine)); }
+  Bytes broadcast(Bytes value) override {
+    most = std::max(most, heap_bytes());
+    return value;
+  }
+
+  size_t before = heap_bytes();
+  size_t most = before;
+};
+
+// Each source has a share in each of four ports of one network. A scan on a fifth is summed in many
+// steps.
+TEST(Census, TakesLittleMemoryHoweverManySourcesHaveShares) {
+  constexpr uint32_t kSources = 20'000;
+  Traffic traffic;
+  for (uint32_t i = 0; i < 32 * kSources; ++i)
+    traffic.add(ipv4(i / 32), ipv4(0x0b000000 + 2 * (mix(i / 8) % 1000 + 1000 * (i % 8))),
+                81 + i / 8 % 4, i % 4);
+  for (uint32_t i = 0; i < 32'000; ++i)
+    traffic.add(ipv4(i / 8), ipv4(0x0c000000 + 2 * i), 3389, i % 4);
+  const CellStore store = traffic.store();
+  WeighingTeam team;
+  const Terms terms{.memory_bytes = 16 << 20};
+  const Surveyed surveyed = DeepSurveyor().survey_all(team, store, {}, terms);
+  EXPECT_LT(team.most - team.before, terms.memory_bytes);
+
+  const std::vector<Finding> found = sorted(surveyed);
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(found[0].sources, 4000);
+  EXPECT_EQ(found[0].destinations, 32'000);
+  EXPECT_EQ(found[0].flows, 32'000);
+  EXPECT_EQ(shares_of(found[0]).size(), 4000);
 }
 
 // The proxy's share of 20 hosts must be a quarter of its fibres on that port.

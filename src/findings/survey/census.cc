@@ -56,6 +56,8 @@ class alignas(64) Census::Pass {
       candidates.erase(source_);
     } else if (census_.take_room(clues, reader_.terms)) {
       candidate = {.clues = std::move(clues)};
+    } else {
+      candidate.leads.clear();
     }
   }
 
@@ -83,7 +85,7 @@ size_t Census::Clues::bytes() const {
   size_t bytes = 0;
   for (const Track& it : moving) bytes += sizeof it + it.beats.size() * sizeof(Beat);
   for (const auto& [target, it] : shares) {
-    bytes += 3 * sizeof it;
+    bytes += 3 * sizeof it + it.tries.values.size() * 3 * sizeof(Tries);
     for (const auto& bin : it.bins) bytes += sizeof bin + bin.second.packed.size();
   }
   return bytes;
@@ -225,17 +227,26 @@ void Census::read_clues(const FibreReader& reader, size_t tile, const tensor::La
   std::optional<Key> source;
   Addresses addresses;
   Probings probings;
+  Leads leads;
+  Screen screen(reader, busy_.has_sited_hosts());
   const auto finish = [&] {
     if (!source) return;
     visitor(*source,
             {moving_candidates(*source, std::exchange(addresses, {}).all, terms.bin_seconds),
-             shares_among(*source, candidates_.at(*source).leads, std::exchange(probings, {}))});
+             shares_among(*source, leads, std::exchange(probings, {}))});
   };
   reader.read_narrow(tile, &sources, {}, nullptr, [&](const Bundle& bundle) {
-    if (bundle.source != source) finish();
+    if (bundle.source != source) {
+      finish();
+      leads = candidates_.at(bundle.source).leads;
+      if (bundle.is_whole && leads.empty()) {
+        screen.add(bundle, neighbourhoods_of(bundle),
+                   [&](Screened& it) { leads = std::move(it.leads); });
+      }
+    }
     source = bundle.source;
     add_addresses(bundle, busy_, terms, addresses);
-    follow(candidates_.at(bundle.source).leads, bundle, terms, probings);
+    follow(leads, bundle, terms, probings);
   });
   finish();
 }
@@ -265,26 +276,17 @@ Scans Census::distributed_scans(Team& team, const FibreReader& reader,
   const std::vector<Subject> targets = choose_targets(team, crews, scans.crowded_out);
   if (targets.empty()) return scans;
 
-  std::vector<const Shares*> shares;
-  std::deque<Shares> read_again;
-  for_each_clue(reader, [&](Key source, const Clues& it) {
-    if (candidates_.at(source).clues) return shares.push_back(&it.shares);
-    for (const auto& share : it.shares) {
-      if (std::ranges::binary_search(targets, share.first))
-        shares.push_back(&read_again.emplace_back(Shares{share}));
-    }
-  });
-
   std::map<Key, Leads> needed;
   for (const auto& [source, leads] : shared) {
     if (Leads some = leads_for(targets, leads); !some.empty()) needed[source] = std::move(some);
   }
   needed = team.agree(needed);
-  if (!needed.empty()) {
-    for (const auto& [source, it] : sum(team, follow(needed, reader)).values)
-      shares.push_back(&read_again.emplace_back(shares_among(source, needed.at(source), it)));
-  }
-  scans.found = findings::distributed_scans(team, targets, shares);
+  const auto followed = needed.empty() ? ByHost<Probings>() : sum(team, follow(needed, reader));
+  scans.found = findings::distributed_scans(team, targets, [&](ShareVisitor visitor) {
+    for_each_clue(reader, [&](Key /*source*/, const Clues& it) { visitor(it.shares); });
+    for (const auto& [source, it] : followed.values)
+      visitor(shares_among(source, needed.at(source), it));
+  });
   return scans;
 }
 

@@ -48,7 +48,7 @@ class Census {
 
   // A source of a narrow slice that may have clues.
   struct Candidate {
-    Leads leads;
+    Leads leads;  // Only of a source with several bundles. Any other shows them when it is read.
     std::optional<Clues> clues;  // They are read again each time if they had no room.
   };
 
