@@ -12,7 +12,7 @@
 - A source that is read in one bundle keeps no leads. They are found anew when it is read again.
 - The room for kept shares also counts their tries by bin.
 
-The tester's load now peaks at 171 MiB after 419 batches. Before, it passed 329 MiB after 243. The parts were not measured one by one.
+The tester's load now peaks at 160 and 171 MiB, after 385 and 419 batches. Before, it passed 329 MiB after 243. The parts were not measured one by one.
 
 **Not chosen:** to judge a few targets at a time would bound the sums too. But it takes a pass over the cells for each group, and steps that a worker of 0.8.0 does not make.
 
