@@ -8,7 +8,7 @@ This is a model's review. The model wrote none of the changes. It read every cha
 |---|---|---|
 | `test_a_large_nonnegative_scene_of_near_ties`, deleted with `large_fit.py` | It was [that bug's](bugs/nonnegative_version_misses_a_tie.md) only named test, and the page still names it. Three drawn scenes replace it. Two are nonnegative and all run in CI, but nothing shows that they hold the tie of seed 88020. | Bring the scene back, or show that a drawn one fails without the fix. |
 | `test_shared_services_hide_no_better_optimum`, deleted with `creeping_fit.py` | An expected failure whose bug is [said to be fixed](bugs/shared_services_hide_better_optima.md), by a thin margin (0.988). Its successor checks the sum that a model owes, and not its fit. The case that showed the bug can no longer be run. | Keep seed 774012 as an ordinary test at scale. |
-| `Teams.AnyOneChunkThatNeverArrives…` | Its demand for no suspect is out of date. But it blocked each chunk in turn, among four members, on direct and relayed routes, and all had to end. Its successor has two members and one broadcast. | Block each chunk again, and demand that every member ends. |
+| `Teams.AnyOneChunkThatNeverArrives…` | Its demand for no suspect is out of date. But it blocked each chunk in turn, among four members, on direct and relayed routes, and all had to end. Its successor has two members and one broadcast. | Block each chunk again, and demand that every member ends. `Teams.AnyOneChunkThatIsLostEveryTime…` now does. |
 | `test_paging.py`, added and deleted since 0.8.0 | It paged through the Python client during triage. Its successor pages over plain HTTP, so it would pass if the client went back to offsets, which was [the bug](bugs/python_findings_skips_while_others_triage.md). | Bring it back. |
 
 ## Looser, for a sound reason

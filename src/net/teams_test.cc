@@ -352,6 +352,40 @@ TEST(Teams, AnyOneLostChunkIsSentAgainAndNoOther) {
   }
 }
 
+// Its link stays open. The limit is shorter than the patience with chunks that are only slow.
+TEST(Teams, AnyOneChunkThatIsLostEveryTimeFailsTheTeamAndOnlyItsEndsAreSuspected) {
+  for (const size_t most_direct : {size_t{0}, size_t{kMaxNodes}}) {
+    for (size_t lost = 0;; ++lost) {
+      SCOPED_TRACE(testing::Message() << "chunk " << lost << ", most_direct " << most_direct);
+      Cluster cluster(lost, 4, {}, {.most_direct = most_direct});
+      size_t sent = 0;
+      std::tuple<NodeId, NodeId, Bytes> doomed;
+      cluster.world.fabric().set_filter([&](NodeId from, NodeId to, Lane, BytesView message) {
+        if (message[0] == Chunk::kKind && sent++ == lost) doomed = {from, to, Bytes(message)};
+        return std::tie(from, to, message) != doomed;
+      });
+      const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
+        team.exchange({"a", Bytes(team.is_root() ? 3 << 20 : 9000, 'b'), "", "c"});
+        every_call(100)(env, team);
+      });
+      cluster.world.run_for(10s);
+      if (sent <= lost) {
+        EXPECT_GT(lost, 0);
+        EXPECT_TRUE(std::ranges::all_of(outcomes, succeeded));
+        break;
+      }
+      const auto& [from, to, message] = doomed;
+      EXPECT_TRUE(outcomes[to].failed);
+      EXPECT_TRUE(outcomes[from].suspect == to || outcomes[to].suspect == from);
+      for (const NodeId id : cluster.members) {
+        const std::optional<NodeId> suspect = outcomes[id].suspect;
+        EXPECT_TRUE(outcomes[id].over) << id;
+        EXPECT_TRUE(!suspect || std::minmax(id, *suspect) == std::minmax(from, to)) << id;
+      }
+    }
+  }
+}
+
 // Chunks, receipts and pings are all lost, with and without a word from the network.
 TEST(Teams, EveryCallIsRightWhateverIsLost) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
