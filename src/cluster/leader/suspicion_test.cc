@@ -75,6 +75,29 @@ TEST_F(SuspicionTest, ARepeatOffenderIsBarredAtOnceAndForLonger) {
   EXPECT_EQ(suspicion_.barred_until(2) - now_, 2 * first);
 }
 
+// The length of a node's second bar, over that of its first. Another leader has taken over
+// `change_after` the first began, and knows only what the node reports.
+double growth_of_bar_under_new_leader(Duration change_after) {
+  const auto no_time = [](NodeId) { return Duration(); };
+  const Time began{1h};
+  Suspicion old_leader(no_time);
+  const Duration first = old_leader.bar(2, "is faulty", began);
+  Bar told = old_leader.compare_bars(2, {}, began).value_or(Bar());
+  told.left -= std::min(told.left, change_after);
+  Suspicion new_leader(no_time);
+  new_leader.compare_bars(2, told, began + change_after);
+  return to_seconds(new_leader.bar(2, "is faulty", began + 1min)) / to_seconds(first);
+}
+
+TEST_F(SuspicionTest, ABarDoublesThoughTheLeaderChangedDuringTheLast) {
+  EXPECT_EQ(growth_of_bar_under_new_leader(5s), 2);
+}
+
+// journal/bugs/new_leader_forgets_the_doubling.md
+TEST_F(SuspicionTest, DISABLED_ABarDoublesThoughTheLeaderChangedAfterTheLast) {
+  EXPECT_EQ(growth_of_bar_under_new_leader(30s), 2);
+}
+
 TEST_F(SuspicionTest, ANodeThatMakesRoundsLongIsBarredUnlessItHasMoreEntries) {
   expect_only_node_1_is_slow([](NodeId node, Report& report) {
     report.busy_time += node < 2 ? 900ms : 10ms;
