@@ -160,6 +160,49 @@ TEST_F(Upgrade, NoNodeJoinsAnAttemptOfTwoReleases) {
   change(2, new_);
 }
 
+// The last node of the old release stands by, while the others file hour after hour.
+class LastStandby : public Upgrade {
+ protected:
+  void SetUp() override {
+    Plan plan = calm_plan(3);
+    plan.options.retain_seconds = 3 * 3600;
+    plan.options.history_seconds = 360'000;
+    found(plan);
+    clients().start();
+    for (const NodeId node : all_but({kStandby})) change(node, new_);
+  }
+
+  // A version that needs a refresh waits for the filing, whose own length depends less on chance.
+  double seconds_of_longest_filing() {
+    const auto is_filing = [this] { return state().history.filing.has_value(); };
+    Duration longest{};
+    for (int hour = 0; hour < 3; ++hour) {
+      require(world().run_until(is_filing, 1min, 1ms), "no filing begins");
+      const Time began = world().now();
+      world().run_until(std::not_fn(is_filing), 1min, 1ms);
+      longest = std::max(longest, world().now() - began);
+    }
+    return to_seconds(longest);
+  }
+
+  static constexpr NodeId kStandby = 2;
+};
+
+TEST_F(LastStandby, HoldsUpNoFilingIfItIsStopped) {
+  cluster().stop(kStandby);
+  EXPECT_LT(seconds_of_longest_filing(), 5);
+  cluster().start(kStandby);
+}
+
+// journal/bugs/restarted_bad_node_holds_up_versions.md
+TEST_F(LastStandby, DISABLED_HoldsUpNoFilingIfItsLargeMessagesAreLost) {
+  world().fabric().set_filter([](NodeId from, NodeId to, Lane lane, BytesView message) {
+    return to != kStandby || from == to || lane != Lane::kBulk || message.size() <= 100;
+  });
+  EXPECT_LT(seconds_of_longest_filing(), 5);
+  world().fabric().set_filter({});
+}
+
 class HastyUpgrade : public Upgrade, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, HastyUpgrade, testing::Range(1, 9));
 
