@@ -472,9 +472,12 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
     found: dict[Subject, list[Fibre]] = {}
     by_target = defaultdict(list)
     aimed: dict[Subject, list[Fibre]] = defaultdict(list)
+    requested: set[Subject] = set()  # A scan that may be all replies takes no beacon.
     for own in grouped(fibres, lambda it: (it[0], site_seen(it))):
         for rule in (port_scan, host_scan):
             scan, targets = rule(cells, own)
+            if rule is host_scan or not all(may_be_replies(it, own) for it in grouped(targets, lambda it: it[1])):
+                requested.add((rule.__name__, own[0][0], 0))
             if scan:
                 found.setdefault((rule.__name__, own[0][0], 0), []).extend(scan)
                 aimed[rule.__name__, own[0][0], 0] += targets
@@ -485,7 +488,7 @@ def findings(cells: Cells, is_good: Callable[[int], bool]) -> dict[Subject, list
         it for kind, scan in found.items() for it in scan if kind[0] == "port_scan" or not is_outgrown(cells[it])
     }
     found = {subject: with_attacks(cells, subject[0], scan, aimed[subject]) for subject, scan in found.items()}
-    scanned &= set[Fibre]().union(*(usual_fibres(cells, scan) for scan in found.values()))
+    scanned &= set[Fibre]().union(*(usual_fibres(cells, scan) for kind, scan in found.items() if kind in requested))
     steady = callers(cells, fibres, lambda it: not is_good(it[1]))
     steady = {it: own for it, own in steady.items() if not is_good(it[1]) and (len(own) > 1 or it not in scanned)}
     for fan in grouped(list(steady), lambda it: (it[0], it[2], site_seen(it))):

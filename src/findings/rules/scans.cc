@@ -290,6 +290,12 @@ void discount_replies(Finding& scan, uint64_t requests) {
   if (requests == 0) scan.reason += " Clients use such ports, so these may be replies.";
 }
 
+// The widest of those scores below the narrowest other scan.
+bool is_scored_as_replies(const Finding& scan) {
+  const float too_narrow = score_of_scan(kPolicy.ports_of_quiet_source - 1);
+  return scan.kind == Kind::kPortScan && scan.score < weighted(scan.kind, too_narrow, scan.weight);
+}
+
 std::vector<Key> first_of(std::span<const Key> keys, size_t most) {
   keys = keys.first(std::min(keys.size(), most));
   return {keys.begin(), keys.end()};

@@ -36,6 +36,9 @@ float score_of_scan(uint64_t targets);
 // Lowers the score of a scan whose targets may be replies to clients, but for so many.
 void discount_replies(Finding& scan, uint64_t requests);
 
+// Whether it is a port scan all of whose targets may be replies.
+bool is_scored_as_replies(const Finding& scan);
+
 std::vector<Key> first_of(std::span<const Key> keys, size_t most);
 
 // A number with commas between its thousands, for a reason.

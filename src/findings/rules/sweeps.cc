@@ -7,6 +7,7 @@
 #include "base/wire.h"
 #include "findings/policy.h"
 #include "findings/rules/counts.h"
+#include "findings/rules/scans.h"
 #include "findings/sites.h"
 
 namespace tidecp::findings {
@@ -35,6 +36,7 @@ class Reach {
   explicit Reach(const Finding& scan)
       : kind_(scan.kind),
         phase_(phase_of(scan)),
+        is_slight_(phase_ == Phase::kOrdinary || is_scored_as_replies(scan)),
         usual_flows_(std::max(scan.flows / scan.destinations / scan.ports, 1.0)),
         hosts_(Networks::of(scan.detail.hosts.ranges(), scan.dst)),
         ports_(Networks::of(scan.detail.ports.ranges(), scan.port)) {
@@ -44,7 +46,7 @@ class Reach {
 
   bool has(const Beacon& beacon, const Caller& caller) const {
     // A beacon must not vanish into a finding that has a low score.
-    if (phase_ == Phase::kOrdinary) return false;
+    if (is_slight_) return false;
     // Nor into one whose other fibres are far slighter, as a worm's probes are beside its
     // controller.
     if (caller.flows > kPolicy.flows_beside_probes * usual_flows_) return false;
@@ -61,6 +63,7 @@ class Reach {
  private:
   Kind kind_;
   Phase phase_;
+  bool is_slight_;
   double usual_flows_;  // Of its fibres.
   std::optional<Targets> targets_;
   Networks hosts_;  // Without those, any of these hosts
