@@ -66,23 +66,30 @@ struct Front {
 
 // Only real traffic closes the periods before it, and only with a share of a usual one's cells.
 // Lighter traffic may be that of one sensor whose clock is ahead, so it has to last for longer than
-// such a lead. If nothing has begun by the clock, it is rather the clock that is wrong.
+// such a lead. However light, it then counts if it has come in most periods since the closed ones.
+// If nothing has begun by the clock, it is rather the clock that is wrong.
 Front find_front(Periods periods, const Agenda::Situation& now) {
   const uint64_t begun = flows::last_begun(now.clock, now.period_seconds);
   Front front;
   for (size_t i = 1; i < periods.size(); ++i) {
     const auto [start, cells] = periods[i];
     if (start > begun && periods[0].first <= begun) break;
-    const double quiet = quiet_cells(periods.first(std::max<size_t>(front.closed, 1)));
-    if (!flows::is_real(static_cast<double>(cells), quiet)) continue;
+    if (std::cmp_less(cells, flows::kLeastCells)) continue;
+    // The first period alone may be a flood's.
+    const size_t known = std::max(front.closed, std::min<size_t>(i, kSettlingTicks) + 1);
+    const double quiet = quiet_cells(periods.first(known));
+    const Periods open = periods.subspan(front.closed, i + 1 - front.closed);
+    const bool is_steady = start - open[0].first < 2 * open.size() * now.period_seconds;
+    const bool has_lasted =
+        open.size() > kMostOpen && (is_steady || sum_of(open.subspan(1)) >= quiet);
+    if (flows::is_light(static_cast<double>(cells), quiet) && !(has_lasted && is_steady)) continue;
     front.newest_real = i;
     const double usual =
         std::max<double>(quiet, std::min(periods[i - 1].second, periods[i > 1 ? i - 2 : 0].second));
-    const Periods open = periods.subspan(front.closed, i + 1 - front.closed);
     const bool is_near = start - periods[i - 1].first <= kNearPeriods * now.period_seconds;
     if (cells >= kClosingShare * usual && (is_near || open.size() > kNearPeriods)) {
       front.closed = i;
-    } else if (open.size() > kMostOpen && sum_of(open.subspan(1)) >= quiet) {
+    } else if (has_lasted) {
       front.closed = i + 1 - kMostOpen;
     }
   }

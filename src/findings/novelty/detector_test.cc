@@ -247,6 +247,15 @@ TEST(Detector, AFeedThatHasBecomeLightIsFollowed) {
   EXPECT_EQ(scene.search().progress.newest(), time_of(48));
 }
 
+TEST(Detector, AFeedIsFollowedHoweverHeavyItsFirstHoursWere) {
+  for (const uint64_t heavy : {1, 2, 6}) {
+    const uint64_t hours = heavy <= 2 ? 8 : 40;
+    Scene scene(hours);
+    for (uint64_t hour = 0; hour < heavy; ++hour) scene.scan_ports(20'000, hour);
+    EXPECT_EQ(scene.search().progress.newest(), time_of(hours - 2)) << heavy;
+  }
+}
+
 // The workers remember more than a short window holds, so they keep that through late rows.
 TEST(Detector, LateRowsOfAShortWindowAreJudgedAndMakeNoDailyJobNew) {
   Scene scene(40);
