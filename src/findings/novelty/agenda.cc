@@ -119,6 +119,16 @@ Lateness find_late(Periods judged, const Agenda::Situation& now) {
   return late;
 }
 
+// Whether periods that were judged have expired. 0.8.0 stored only the last 50 of them, so the
+// oldest of so many need not be the feed's first.
+bool has_lost_past(const Agenda::Situation& now) {
+  const uint64_t judged = now.listed.closed.begin()->first;
+  const uint64_t stored = now.cells.begin()->first;
+  return judged < stored ||
+         (now.listed.closed.size() >= kListedPeriods + kSettlingTicks && now.window_start > 0 &&
+          (stored < judged || stored <= now.window_start));
+}
+
 void add_starts(Periods periods, std::vector<uint64_t>& starts) {
   std::ranges::copy(std::views::keys(periods), std::back_inserter(starts));
 }
@@ -157,7 +167,7 @@ Agenda Agenda::of(const Situation& now) {
   const bool is_void =
       was_led_astray ||
       (late.new_cells > 0 && late.new_cells >= kLateShare * (sum_of(judged) - late.new_cells));
-  const bool has_expired = !is_void && listed.closed.begin()->first < now.cells.begin()->first;
+  const bool has_expired = !is_void && has_lost_past(now);
   const bool has_forgotten = now.learnt != listed.newest();
   // With a short window, the workers remember more than the cells can tell.
   const bool has_all = !has_expired || judged.size() >= kListedPeriods + FibreMemory::kTicks;

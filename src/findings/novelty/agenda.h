@@ -28,6 +28,7 @@ struct Agenda {
     std::optional<uint64_t> learnt;      // The workers' newest period.
     uint64_t known_good = 0;             // As in Progress.
     uint64_t period_seconds = 0;
+    uint64_t window_start = 0;
     int64_t clock = INT32_MAX;
     bool may_read_again = true;  // There is time to read a large tensor again, for late rows.
     bool is_hurried = false;     // There is none even for a small one.

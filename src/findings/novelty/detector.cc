@@ -259,6 +259,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
                         .listed = listed.progress,
                         .known_good = terms.known_good_digest,
                         .period_seconds = seconds,
+                        .window_start = terms.limits.window_start,
                         .clock = census.latest_clock,
                         .may_read_again = terms.may_read_again,
                         .is_hurried = terms.is_hurried};

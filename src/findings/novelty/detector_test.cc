@@ -256,6 +256,22 @@ TEST(Detector, AFeedIsFollowedHoweverHeavyItsFirstHoursWere) {
   }
 }
 
+TEST(Detector, ADailyJobStaysUsualIfOnlyTheLastFiftyHoursAreOnRecord) {
+  for (const uint64_t window : {51, 60}) {
+    Scene scene(120);
+    for (uint64_t hour = 10; hour < 120; hour += 24) scene.scan_ports(100, hour);
+    Watch watch;
+    watch.result.progress = scene.search().progress;
+    auto& closed = watch.result.progress.closed;
+    closed.erase(closed.begin(), std::prev(closed.end(), 50));
+    const uint64_t start = time_of(120 - window);
+    tensor::CellStore store = scene.store();
+    store.drop_before({0, start});
+    EXPECT_THAT(watch.search(std::move(store), {.limits = {.window_start = start}}).patterns,
+                IsEmpty());
+  }
+}
+
 // The workers remember more than a short window holds, so they keep that through late rows.
 TEST(Detector, LateRowsOfAShortWindowAreJudgedAndMakeNoDailyJobNew) {
   Scene scene(40);
