@@ -20,7 +20,7 @@ A stored search whose newest hour lies after the newest real one is void, and st
 
 ## Judging again
 
-The oldest listed hour may hold a fibre of 23 hours, which was new if 26 hours lacked it. So 97 hours decide all, and their first 26 only show what is usual. Late rows, a change of the known-good list and a restart all lead to that one reading. The rounds say which bins they have changed, so added flows count too. Above 5 million cells such readings may take a twentieth of the time, where late rows used to be ignored.
+The oldest listed hour may hold a fibre of 23 hours, which was new if 26 hours lacked it. So 97 hours decide all, and their first 26 only show what is usual. Late rows, a change of the known-good list and a restart all lead to that one reading, though after a restart it [only learns](bugs/restart_changes_pattern_ids.md) the hours that were judged. The rounds say which bins they have changed, so added flows count too. Above 5 million cells such readings may take a twentieth of the time, where late rows used to be ignored.
 
 With a short window the workers remember more than the cells hold, and reading again would make each daily job new at every late row. There the late hour is read against the present memory, and only the fibres that it lacks are judged.
 

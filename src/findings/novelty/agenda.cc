@@ -147,6 +147,15 @@ void judge_all(Periods closed, bool has_past, const Agenda::Situation& now, Agen
   if (!has_past) agenda.progress.closed.clear();
 }
 
+// A reading that begins at another period would judge borderline traffic otherwise. So where the
+// workers have only lost their memory, what was judged stands.
+void keep_judged(uint64_t newest, Agenda& agenda) {
+  const auto end = std::ranges::upper_bound(agenda.closing, newest);
+  agenda.relearnt.insert(agenda.relearnt.end(), agenda.closing.begin(), end);
+  agenda.closing.erase(agenda.closing.begin(), end);
+  agenda.judges_again_from.reset();
+}
+
 }  // namespace
 
 Agenda Agenda::of(const Situation& now) {
@@ -182,6 +191,7 @@ Agenda Agenda::of(const Situation& now) {
     if (has_expired) front.closed = std::max(front.closed, judged_so_far.size());
     const Periods closed = periods.first(front.closed).last(std::min(front.closed, kMostRead));
     judge_all(closed, has_expired || closed.size() < front.closed, now, agenda);
+    if (!is_void && !is_far_behind && !is_outdated) keep_judged(listed.newest(), agenda);
     agenda.progress.closed.erase(
         agenda.progress.closed.lower_bound(closed.empty() ? 0 : closed[0].first),
         agenda.progress.closed.end());

@@ -272,6 +272,18 @@ TEST(Detector, ADailyJobStaysUsualIfOnlyTheLastFiftyHoursAreOnRecord) {
   }
 }
 
+// The listed patterns stand for borderline ones, which a second reading would not find.
+TEST(Detector, ARestartTakesNoPatternOfClosedHoursBack) {
+  Scene attacked(12);
+  attacked.scan_ports(200, 4);
+  const Scene scene(12);
+  Watch watch;
+  watch.result = {.patterns = attacked.search().patterns, .progress = scene.search().progress};
+  const uint64_t id = watch.result.patterns.at(0)->id;
+  ASSERT_EQ(watch.search(scene.store()).patterns.size(), 1);
+  EXPECT_EQ(watch.result.patterns[0]->id, id);
+}
+
 // The workers remember more than a short window holds, so they keep that through late rows.
 TEST(Detector, LateRowsOfAShortWindowAreJudgedAndMakeNoDailyJobNew) {
   Scene scene(40);
