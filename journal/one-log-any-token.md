@@ -13,7 +13,7 @@ Sites cannot share a sensor, so 0.8.0 sent under `log.SITE` for a bound token an
 | Let the cluster find a log in any sensor | It would tell a customer which logs the others have |
 | **Look for each log under all the usual sensors of its sites** | Chosen |
 
-A log that is found goes on under its own producer, so nothing moves. New logs go to the sensor that a bound token has used, if there is one, so that this token can come back. A topic has one sensor, which is the one that has its cursors. If the only sensor that may have the logs is not the token's to use, the run is refused and names it.
+A log that is found goes on under its own producer, so nothing moves. New logs go to the sensor that a bound token has used, if it has [all the run's sites](bugs/shared_token_locks_out_a_collector.md), so that this token can come back. A topic has one sensor, which is the one that has its cursors. If the only sensor that may have the logs is not the token's to use, the run is refused and names it.
 
 The first test of this failed for another cause. A batch with no rows claimed its sensor for the token's first site, so a token for `east` and `north` locked the token for `north` out of `log.north`. Such a batch now names its site, and claims another only for a new sensor.
 
@@ -22,4 +22,4 @@ The first test of this failed for another cause. A batch with no rows claimed it
 A run with `--site` or `--site-map` lists the sensors once, and asks each further sensor for each log.
 
 - A run with neither flag does not look under `log.SITE`. That is another command, and there may be thousands of those.
-- A bound token that has a sensor of its own cannot see a log that 0.8.0 sent for its site under a shared `log`.
+- A bound token that has a sensor of its own cannot see a log that was sent for its site under a shared `log`: by 0.8.0, or with a map that had a site which that sensor lacked.

@@ -90,6 +90,16 @@ def test_a_maps_logs_go_on_with_any_token_that_has_their_sites(provider: Provide
     assert (done.returncode, "log.north" in done.stderr, provider.entries()) == (1, True, 320)
 
 
+@pytest.mark.parametrize("central", [["south", "east"], ["north", "south", "east"], ["south"]])
+def test_a_shared_tokens_other_logs_lock_no_collector_out(provider: Provider, central: list[str]) -> None:
+    both = ["north", "south"]
+    runs: list[tuple[list[str], list[str]]] = [(both, both), ([], central), (both, both)]
+    for turn, (token, sites) in enumerate(runs):
+        done = provider.send(token, *provider.map(*sites), provider.log(f"flows{turn}", 10, sites))
+        assert done.returncode == 0, done.stderr
+    assert provider.entries() == 40 + 10 * len(central)
+
+
 def test_a_topic_goes_on_with_any_token(provider: Provider, tmp_path: Path) -> None:
     both = ["north", "south"]
     with closing(Broker(1)) as broker:

@@ -1,5 +1,7 @@
 #include "tools/cli/bound_sensor.h"
 
+#include <utility>
+
 #include "access/tokens.h"
 #include "tools/client/plain.h"
 #include "tools/kafka/topic.h"
@@ -21,7 +23,7 @@ std::string first_site_of_token(client::Cluster& cluster, Duration patience) {
 struct Candidate {
   std::string name;
   bool is_usable = false;
-  size_t sites = 0;
+  bool has_all_sites = false;  // Of those that this run may send for.
 };
 
 std::vector<Candidate> candidates(const json::value& sensors, std::string_view topic,
@@ -45,7 +47,9 @@ std::vector<Candidate> candidates(const json::value& sensors, std::string_view t
                                (!is_usable || std::ranges::any_of(sites, is_named));
     const bool is_of_site = may_be_of_map || sensor == plan.sensor + "." + plan.site;
     if (sensor == plan.sensor || (is_of_site && std::ranges::any_of(sites, is_sent_for))) {
-      found.push_back({sensor, is_usable, sites.size()});
+      const size_t wanted = plan.options.site_map ? plan.options.site_map->site_count() : 1;
+      found.push_back(
+          {sensor, is_usable, std::cmp_equal(std::ranges::count_if(sites, is_sent_for), wanted)});
     }
   }
   return found;
@@ -65,10 +69,10 @@ void choose_sensors(client::Cluster& cluster, std::string_view topic, Duration p
   std::vector<Candidate> all =
       candidates(cluster.get_json("/v1/sensors", patience).at("sensors"), topic, plan);
   // Where a bound token has sent these logs, any other goes on too, so that it can come back. But a
-  // map's further sites would lock one site's collector out.
+  // map's further sites would lock that token out.
   const auto is_first_choice = [&](const Candidate& it) {
     if (!bound.empty() || !topic.empty()) return it.name == own;
-    return it.name != own && (!plan.options.site_map || it.sites > 1);
+    return it.name != own && it.has_all_sites;
   };
   std::ranges::stable_sort(
       all, {}, [&](const Candidate& it) { return std::pair(!is_first_choice(it), !it.is_usable); });

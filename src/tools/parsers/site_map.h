@@ -23,6 +23,7 @@ class SiteMap {
   std::optional<Key> find(std::span<const std::string_view> names) const;
 
   bool has_site(std::string_view name) const;
+  size_t site_count() const { return names_.size(); }
 
   const std::string& name_of(Key site) const { return names_.at(site.low); }
 
