@@ -159,6 +159,7 @@ void Connections::take(const Row& row, Flow flow, uint64_t line, std::vector<Flo
       waiting.may_lack_opposite = past_->may_lack(record->end - kMaxSkew);
       waiting.may_lack_open = past_->may_lack_open(*record);
       waiting.may_lack_closed = past_->may_lack_closed(*record);
+      waiting.seam = past_->doubtful_seam();
       waiting.since = past_->coverage().since();
       if (record->phase == Phase::kEnd && !record->is_report)
         waiting.began = earliest_beginning(*record, *past_);
@@ -743,11 +744,12 @@ void Connections::give_last_verdict(Waiting& waiting) {
       (past_->has_pairs() || past_->may_scatter_pairs())) {
     standing = Standing::kUnsure;
   }
+  const bool may_follow_gap = waiting.seam != 0 && past_->coverage().has_leapt_since(waiting.seam);
   const bool may_be_forgotten =
       waiting.doubt == Doubt::kProbed &&
       (waiting.may_lack_open ||
        (past_->may_have_last_acks() &&
-        (waiting.may_lack_closed ||
+        (waiting.may_lack_closed || may_follow_gap ||
          waiting.start - kMaxPacketGap - past_->longest_lag() <= waiting.since)));
   if (may_be_forgotten && !past_->volleys().settle(waiting.volley, waiting.row, false)) {
     standing = Standing::kUnsure;

@@ -143,6 +143,7 @@ class Connections {
     int64_t began = 0;    // For an end, the earliest beginning of its session.
     int64_t until = 0;    // In the feed's elapsed time, for the doubts that end with time.
     uint64_t volley = 0;  // As Volleys::add() gave it.
+    uint64_t seam = 0;    // As Past::doubtful_seam() gave it.
     uint32_t id = 0;
     uint16_t src_port = 0;
     Doubt doubt = Doubt::kNone;

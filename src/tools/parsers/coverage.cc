@@ -269,6 +269,7 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
     track.since = *since;
   int64_t step = end - track.last;
   int64_t ahead = end - track.reached;
+  if (ahead > std::max(track.seam, kMaxAnswerTime)) leap_row_ = rows_;
   track.lead = std::min(track.lead, kFlowAfterlife + ahead);
   if (clock.pace.is_steady() || clock.is_interface || track.lead < 0) track.lead = 0;
   if (has_late_records_ && ahead > kMaxAnswerTime && ahead <= track.lead &&

@@ -82,6 +82,12 @@ class Coverage {
 
   int64_t elapsed_in_log() const { return elapsed_ - log_.first_elapsed; }
 
+  // Numbers the first row of the log in hand.
+  uint64_t log_row() const { return log_.first_row; }
+
+  // Whether a device has since then moved ahead by as much as a missing log would move it.
+  bool has_leapt_since(uint64_t log_row) const { return leap_row_ >= log_row; }
+
   // The time that the logs have covered. It never falls, and no clock's error adds to it.
   int64_t elapsed() const { return elapsed_; }
 
@@ -175,6 +181,7 @@ class Coverage {
   Log log_;
   bool has_late_records_ = false;
   uint64_t rows_ = 0;
+  uint64_t leap_row_ = 0;
   int64_t elapsed_ = 0;
   Losses lost_by_any_;  // In elapsed time, for devices that are yet to show.
 

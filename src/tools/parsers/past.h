@@ -60,13 +60,18 @@ class Past {
     return coverage_.has_lost(Coverage::Loss::kOpen, record.start - kMaxSilence);
   }
 
-  // The same for one that had just closed. Late records at a log's start may hide a missing log
-  // that is as long as their wait.
+  // The same for one that had just closed.
   bool may_lack_closed(const Sighting& record) const {
-    const bool may_follow_gap =
-        has_last_acks_ && coverage_.elapsed_in_log() <= longest_lag_ + kMaxAnswerTime;
-    return is_scattered_ || may_follow_gap ||
+    return is_scattered_ ||
            coverage_.has_lost(Coverage::Loss::kClosed, record.start - kMaxPacketGap);
+  }
+
+  // Late records at a log's start may hide a missing log that is as long as their wait, until a
+  // prompt one leaps ahead. For a record that lies so early, this gives the log's first row, and
+  // otherwise 0.
+  uint64_t doubtful_seam() const {
+    const bool is_early = coverage_.elapsed_in_log() <= longest_lag_ + kMaxAnswerTime;
+    return has_last_acks_ && is_early ? coverage_.log_row() : 0;
   }
 
   // The same for a start that may be a copy of another observer's.
