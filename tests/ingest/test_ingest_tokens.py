@@ -100,6 +100,17 @@ def test_a_shared_tokens_other_logs_lock_no_collector_out(provider: Provider, ce
     assert provider.entries() == 40 + 10 * len(central)
 
 
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_bound_token_comes_back_though_its_map_has_a_silent_site(provider: Provider) -> None:
+    sites = ["north", "south", "west"]
+    logs = [provider.log(f"flows{it}", 10, sites[:2]) for it in range(2)]
+    for token, sent in (sites, logs[:1]), (sites[:0], logs):
+        provider.send(token, *provider.map(*sites), *sent).check_returncode()
+    provider.send([], "--site", "east", provider.log("east", 10)).check_returncode()
+    provider.send(sites, *provider.map(*sites), *logs).check_returncode()
+    assert provider.entries() == 50
+
+
 def test_a_topic_goes_on_with_any_token(provider: Provider, tmp_path: Path) -> None:
     both = ["north", "south"]
     with closing(Broker(1)) as broker:
