@@ -25,9 +25,10 @@ constexpr Duration kPauseBudget = 3s;
 constexpr Duration kMostCharged = 500ms;
 constexpr int kRestsForEachPaid = 2000;
 
-// A search's bytes follow the open hours, so a few entries in a large tensor wait for a long pause.
+// A search's bytes follow the open hours, and after a late row all hours. So a few entries in a
+// large tensor wait for a long pause.
 constexpr double kFewEntries = 5000;
-constexpr double kSmallShare = 0.001;
+constexpr double kSmallShare = 0.005;
 
 }  // namespace
 
