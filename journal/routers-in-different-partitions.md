@@ -14,7 +14,7 @@ A topic that is keyed by exporter puts two routers of one path into different pa
 | Each reader merges the other partitions into its own rows | Eight partitions are parsed eight times each. Two readers may merge a live end in different orders, and both drop a flow |
 | **Each consumer reads all partitions once more, and the earliest message wins** | Chosen |
 
-Only the last was built. Messages are ordered by timestamp and partition, which every consumer sees alike, also after a restart. A record is left out only for an earlier one that was seen, so two can never yield to each other. A miss counts twice, and loses nothing.
+Only the last was built. Messages are ordered by timestamp and partition, which every consumer sees alike, also after a restart. A record is left out only for an earlier one that was seen, so two can never yield to each other. A miss counts twice, and loses nothing. That was too little: [a poller's calls](bugs/partitions_drop_each_others_calls.md) and [calls between like ports](bugs/like_ports_in_two_partitions_are_lost.md) were lost, until each record stood for one copy only.
 
 The *lookout* has a thread for each partition, which stays a few seconds ahead of the slowest reader. So a consumer's readers go through a backlog together, and one table of half an hour or six million records serves all. If it has had no room, or a partition cannot be read for 10 s, the observers that have had copies get unsure rows. A message is judged a second after its timestamp, so that its opposite and any earlier copy have arrived.
 

@@ -94,3 +94,55 @@ def test_two_consumers_agree_on_a_live_topic_and_after_a_restart(start_cluster: 
                         kafka.produce([row], ROUTERS.index(router), is_keyed=True)
                     cells.append((A, B, port))
                 await_cells(cluster, cells)
+
+
+@pytest.mark.parametrize(("period", "skew"), [(4, 0), (1, 0), (4, 2), (1, 3.3), (0.3, 0.1)])
+def test_a_poller_with_a_fixed_port_loses_no_call(tmp_path: Path, period: float, skew: float) -> None:
+    """Each router exports within a second of the others."""
+    draw, messages = random.Random(1), []
+    for number in range(100):
+        time = T + period * number
+        for at, router in enumerate(ROUTERS[:2]):
+            row = call(router, (A, 40000, B, 161), time + at * skew, proto=17, tcp_flags="........", in_packets=1)
+            messages.append((time + 1 + draw.random(), router, row))
+    rows = rows_of(tmp_path, messages)
+    assert rows[A, 161] + rows[A, 161 + UNSURE] >= 100
+    assert skew or rows == {(A, 161): 100}
+
+
+@pytest.mark.parametrize(("skew", "spread"), [(0, 1), (0.05, 1), (0.05, 0.01), (-0.05, 3)])
+def test_no_call_between_like_ports_is_lost(tmp_path: Path, skew: float, spread: float) -> None:
+    """Two routers report both directions, in any order. Each call has a server's port of its own."""
+    draw, messages, ports = random.Random(1), [], range(8100, 8400)
+    for port in ports:
+        ends, time, answer = (A, port + 2000, B, port), T + port - ports[0], draw.choice([0, 0.02])
+        for at, router in enumerate(ROUTERS[:2]):
+            rows = call(router, ends, time + at * skew), call(router, back(ends), time + at * skew + answer)
+            messages += [(time + 1 + spread * draw.random(), router, it) for it in rows]
+    counted = (port for _, port in rows_of(tmp_path, messages).elements() if port < UNSURE)
+    assert sorted(it if it in ports else it - 2000 for it in counted) == list(ports)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_any_routers_store_no_less_than_one_of_them_alone(tmp_path: Path, seed: int) -> None:
+    """Pollers of any pace, whose calls and replies each pass some routers. Each has a server's port of its own."""
+    draw, messages = random.Random(seed), []
+    skews = {it: draw.choice([0, 0.05, 1, 2]) * draw.uniform(-1, 1) for it in ROUTERS}
+    ports = [*range(200, 230), *range(8100, 8130)]
+    least: Counter[int] = Counter()
+    for port in ports:
+        seen: Counter[str] = Counter()
+        ends, period = (A, port + 10000, B, port), draw.choice([0.5, 2, 4, 7, 100])
+        flows = [ends, back(ends)][: draw.randint(1, 2)]
+        routers, share, spread = draw.sample(ROUTERS, draw.randint(2, 4)), draw.choice([0.7, 1]), draw.choice([1, 15])
+        more = {"proto": 17, "tcp_flags": "........", "in_packets": 1} if draw.random() < 0.5 else {}
+        for number, router, flow in itertools.product(range(draw.choice([1, 2, 10])), routers, flows):
+            time = T + period * number + 0.02 * (flow != ends)
+            if draw.random() < share:
+                row = call(router, flow, time + skews[router], **more)
+                messages.append((time + 3 + spread * draw.random(), router, row))
+                seen[router] += flow == ends
+        least[port] = max(seen.values(), default=0)
+
+    together = Counter(port % UNSURE % 10000 for _, port in rows_of(tmp_path, messages).elements())
+    assert {it: (together[it], least[it]) for it in ports if together[it] < least[it]} == {}

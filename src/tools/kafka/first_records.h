@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <atomic>
@@ -28,11 +29,12 @@ class FirstRecords {
   // These take only such rows.
   void add(const parsers::Row& row, Arrival arrival);
 
-  // Whether another router's record of the flow has come earlier. That is kPerhaps if it has had no
-  // room for the records of that time.
+  // Whether another router's record of the flow has come earlier. One that counts stands for at
+  // most one of each other router. That is kPerhaps if it has had no room for the records of that
+  // time, or cannot tell which belong together.
   parsers::Copy copy_of(const parsers::Row& row, Arrival arrival);
 
-  // Whether the opposite flow began first, and is in another partition.
+  // Whether the opposite flow began first, and another partition has it.
   bool has_request(const parsers::Row& row, Arrival arrival);
 
   // It may drop the records that arrived before then.
@@ -43,8 +45,10 @@ class FirstRecords {
  private:
   static constexpr size_t kShards = 64;
 
-  // The first to arrive of those that began in one kMaxSkew, between two ports and in one
-  // direction.
+  // The records that began in one kMaxSkew, between two ports and in one direction, have numbered
+  // slots. The latest arrival has the first, so dropping old ones leaves no hole.
+  static constexpr uint64_t kSlots = 64;
+
   struct Entry {
     int64_t time : 44 = 0;
     int64_t partition : 20 = 0;
@@ -61,9 +65,32 @@ class FirstRecords {
     int64_t lost_until = INT64_MIN;  // The latest arrival that it has had no room for.
   };
 
-  // Hands each one that began within kMaxSkew of the row to `fits`, with its start.
-  template <class Fits>
-  static bool has_near(const Shard& shard, const parsers::Row& row, bool src_is_first, Fits fits);
+  struct Record {
+    Arrival arrival;
+    int64_t start = 0;
+    uint16_t observer = 0;
+
+    friend auto operator<=>(const Record&, const Record&) = default;
+  };
+
+  struct Near {
+    absl::InlinedVector<Record, 8> records;
+    bool is_crowded = false;  // Some may have had no slot.
+  };
+
+  // Those that began within `reach` of the row.
+  static Near near(const Shard& shard, const parsers::Row& row, bool src_is_first, int64_t reach);
+
+  // The record of the same router that began nearest to `own`, within `reach`.
+  static std::optional<Record> nearest_own(const Near& near, const Record& own, int64_t reach);
+
+  // Leaves those up to `own`, in order. A router's records with the same start count as its first.
+  static void end_at(Near& near, const Record& own);
+
+  // These are about the last of the records, which are in order.
+  static bool may_copy(std::span<const Record> records, const Record& other);
+  static std::optional<size_t> original(std::span<const Record> records);
+  static parsers::Copy judge(std::span<const Record> records);
 
   void make_room(Shard& shard) const;
 
