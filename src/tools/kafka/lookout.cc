@@ -26,6 +26,42 @@ bool names_router(const Row& row) {
   return row.kind == Row::Kind::kEntry && row.sighting && row.sighting->names_observer;
 }
 
+int64_t seek_near(Fetcher& fetcher, int64_t offset) {
+  const auto [begin, end] = fetcher.range();
+  offset = std::clamp(offset, begin, std::max(begin, end));
+  fetcher.seek(offset);
+  return offset;
+}
+
+// A silent broker looks like one with nothing new, so it is asked where the partition ends.
+class EndCheck {
+ public:
+  void note(const Fetcher::Item& item) {
+    if (item.kind == Fetcher::Item::Kind::kDamage) return;
+    reached_ = item.message.offset + (item.kind == Fetcher::Item::Kind::kMessage ? 1 : 0);
+  }
+
+  // Throws kUnavailable.
+  void ask(const Fetcher& fetcher) {
+    const int64_t now = wall_time();
+    if (end_ || std::abs(now - asked_at_) < Fetcher::kWait / 1ms) return;
+    end_ = fetcher.range().end;
+    asked_at_ = now;
+  }
+
+  // The time of the last question, once all that the broker had then is read.
+  std::optional<int64_t> take_whole_at() {
+    if (!end_ || reached_ < *end_) return std::nullopt;
+    end_.reset();
+    return asked_at_;
+  }
+
+ private:
+  std::optional<int64_t> end_;
+  int64_t asked_at_ = 0;
+  int64_t reached_ = 0;
+};
+
 }  // namespace
 
 bool Lookout::Reader::compare(const Message& message, std::span<Row> rows) {
@@ -54,17 +90,20 @@ bool Lookout::Reader::await(int64_t time) {
   lookout_.positions_[partition_] = time;
   if (!std::exchange(has_joined_, true)) lookout_.join(partitions_, time);
   lookout_.changed_.notify_all();
-  for (;; lookout_.changed_.wait_for(lock, Fetcher::kWait)) {
+  for (const int64_t began = wall_time();; lookout_.changed_.wait_for(lock, Fetcher::kWait)) {
     // A time that lies ahead of this machine's does not show how new its message is.
     const int64_t now = wall_time();
-    const int64_t present = time > now + kLead ? time : now - kLead;
+    const bool is_ahead = time > now + kLead;
+    const int64_t present = is_ahead ? time : now - kLead;
     round_ = lookout_.round_;
     clear_until_ = time + kReadAhead;
     is_blind_ = false;
     for (const Tap& tap : lookout_.taps_) {
-      const bool is_reading = tap.state == Tap::State::kReading;
-      clear_until_ = std::min(clear_until_,
-                              is_reading ? std::max(tap.time, INT64_MIN / 2) - kLead - 1 : present);
+      const int64_t whole_at = std::max(tap.whole_at, INT64_MIN / 2);
+      int64_t clear = std::max(std::max(tap.time, INT64_MIN / 2) - 1, whole_at) - kLead;
+      if (tap.state == Tap::State::kUnreadable || (is_ahead && whole_at >= began - kLead))
+        clear = std::max(clear, present);
+      clear_until_ = std::min(clear_until_, clear);
       is_blind_ |= tap.state == Tap::State::kUnreadable;
     }
     if (time <= clear_until_) return true;
@@ -89,7 +128,8 @@ void Lookout::join(int32_t partitions, int64_t time) {
     from_ = time;
     records_.clear();
     for (Tap& tap : taps_)
-      std::tie(tap.state, tap.time) = std::pair(Tap::State::kReading, INT64_MIN);
+      std::tie(tap.state, tap.time, tap.whole_at) =
+          std::tuple(Tap::State::kReading, INT64_MIN, INT64_MIN);
   }
   while (std::ssize(taps_) < partitions) {
     Tap& tap = taps_.emplace_back(static_cast<int32_t>(taps_.size()));
@@ -121,6 +161,17 @@ int64_t Lookout::find_start(Fetcher& fetcher, int64_t time) {
   return is_before(low, time - kMemory) ? low : std::max(begin, low - kMostEarlierMessages);
 }
 
+// `count` is how many rows with a router the partition has had.
+void Lookout::note(std::span<const Row> rows, const Message& message, int32_t partition,
+                   int64_t& count) {
+  for (const Row& row : rows) {
+    if (!names_router(row)) continue;
+    if (++count <= run_.policy.longest_turn || row.ends.key % kSampledOneIn == 0)
+      placement_.note_record(row, partition, message.offset);
+    if (FirstRecords::may_begin(row)) records_.add(row, {message.time, partition});
+  }
+}
+
 void Lookout::watch(Tap& tap, const std::stop_token& stop) {
   Fetcher fetcher(*client_, tap.partition);
   PayloadParser parser(run_.options);
@@ -128,7 +179,8 @@ void Lookout::watch(Tap& tap, const std::stop_token& stop) {
   std::optional<int64_t> next;
   int64_t step = 1;  // Over damage.
   int64_t previous = INT64_MIN;
-  Time last_answer = std::chrono::steady_clock::now();
+  EndCheck end_check;
+  Duration silence = 0s;  // How long it has tried in vain.
   std::unique_lock lock(mutex_);
   const auto is_due = [&] {
     return tap.state != Tap::State::kReading || tap.time <= slowest() + kReadAhead;
@@ -137,41 +189,46 @@ void Lookout::watch(Tap& tap, const std::stop_token& stop) {
     if (std::exchange(round, round_) != round_) next.reset();
     const int64_t from = from_ = std::max(from_, slowest());
     records_.keep_from(from - kMemory);
-    auto [state, time] = std::pair(tap.state, tap.time);
+    auto [state, time, whole_at] = std::tuple(tap.state, tap.time, tap.whole_at);
+    const bool is_needed = !positions_.empty();
     lock.unlock();
+    const Time began = std::chrono::steady_clock::now();
+    bool has_news = false;
     const auto take = [&](const Fetcher::Item& item) {
       const Message& message = item.message;
       state = item.kind == Fetcher::Item::Kind::kEnd ? Tap::State::kAtEnd : Tap::State::kReading;
+      has_news = true;
+      end_check.note(item);
       if (item.kind == Fetcher::Item::Kind::kDamage) *next += std::exchange(step, 2 * step);
       if (item.kind != Fetcher::Item::Kind::kMessage) return true;
       next = message.offset + 1;
       step = 1;
       time = std::min(std::exchange(previous, message.time), message.time);  // One may be a stray.
-      if (message.time < from - kMemory) return true;
-      for (const Row& row : parser.parse(message.payload)) {
-        if (!names_router(row)) continue;
-        if (++rows <= run_.policy.longest_turn || row.ends.key % kSampledOneIn == 0)
-          placement_.note_record(row, tap.partition, message.offset);
-        if (FirstRecords::may_begin(row)) records_.add(row, {message.time, tap.partition});
-      }
+      if (message.time >= from - kMemory)
+        note(parser.parse(message.payload), message, tap.partition, rows);
       return true;
     };
     try {
       if (!next || fetcher.is_lost()) {
-        if (!next) next = find_start(fetcher, from);
-        const auto [begin, end] = fetcher.range();
-        next = std::clamp(*next, begin, std::max(begin, end));
-        fetcher.seek(*next);
+        next = seek_near(fetcher, next ? *next : find_start(fetcher, from));
+        end_check = {};
       }
       fetcher.fetch(take);
-      last_answer = std::chrono::steady_clock::now();
+      if (is_needed && state != Tap::State::kReading) end_check.ask(fetcher);
     } catch (const Error&) {  // The partition's own reader names the cause.
-      if (std::chrono::steady_clock::now() > last_answer + run_.policy.fault_interval)
-        state = Tap::State::kUnreadable;
       std::this_thread::sleep_for(Fetcher::kWait);
     }
+    if (const std::optional<int64_t> asked_at = end_check.take_whole_at()) {
+      whole_at = *asked_at;
+      has_news = true;
+      if (state == Tap::State::kUnreadable) state = Tap::State::kAtEnd;
+    }
+    if (has_news) silence = 0s;
+    if (!has_news && is_needed) silence += std::chrono::steady_clock::now() - began;
+    if (silence > run_.policy.fault_interval) state = Tap::State::kUnreadable;
     lock.lock();
-    if (round == round_) std::tie(tap.state, tap.time) = std::pair(state, time);
+    if (round == round_)
+      std::tie(tap.state, tap.time, tap.whole_at) = std::tuple(state, time, whole_at);
     changed_.notify_all();
   }
 }

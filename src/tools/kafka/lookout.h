@@ -65,11 +65,15 @@ class Lookout {
     int32_t partition = 0;
     State state = State::kReading;
     int64_t time = INT64_MIN;
+    int64_t whole_at =
+        INT64_MIN;  // It has read all that its broker had then, by this machine's clock.
     std::jthread thread;
   };
 
   void join(int32_t partitions, int64_t time);
   int64_t slowest() const;
+  void note(std::span<const parsers::Row> rows, const Message& message, int32_t partition,
+            int64_t& count);
   void watch(Tap& tap, const std::stop_token& stop);
   static int64_t find_start(Fetcher& fetcher, int64_t time);
 
