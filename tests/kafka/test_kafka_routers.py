@@ -146,3 +146,10 @@ def test_any_routers_store_no_less_than_one_of_them_alone(tmp_path: Path, seed: 
 
     together = Counter(port % UNSURE % 10000 for _, port in rows_of(tmp_path, messages).elements())
     assert {it: (together[it], least[it]) for it in ports if together[it] < least[it]} == {}
+
+
+@pytest.mark.xfail(reason="copies cannot be told from the next calls", raises=AssertionError)
+def test_very_fast_calls_between_fixed_ports_count_once(tmp_path: Path) -> None:
+    times = [T + 0.02 * it for it in range(100)]
+    messages = [(time, it, call(it, (A, 50000, B, 502), time)) for time in times for it in ROUTERS[:2]]
+    assert rows_of(tmp_path, messages)[A, 502] <= 100
