@@ -86,6 +86,9 @@ def test_trusts_a_renewed_certificate_and_no_other_clusters(start_tab: StartTab,
                 tab.open(url)
                 tab.enter("dialog[open] [name=token]", (own / "read.token").read_text().strip())
                 tab.wait_for("#notice", "Nothing is published yet")
+                # The next cluster may get the same port, where the tab would still have this token.
+                tab.run("sessionStorage.clear()")
+                tab.open("about:blank")
             tidecp("keys", "--dir", own, "--renew")
         with local_cluster(1, "--credentials", other) as url:
             with suppress(FirefoxError):

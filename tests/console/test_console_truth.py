@@ -1,6 +1,5 @@
 """What the console states is true of the traffic, is current, and is the signed-in analyst's to see."""
 
-import random
 import shutil
 import time
 from collections.abc import Iterator
@@ -39,21 +38,22 @@ def await_findings(client: Client, count: int) -> None:
 
 
 def test_changes_leave_out_components_that_cancel(browser: Browser, start_cluster: StartCluster) -> None:
-    """One host calls each of its peers on one port, in a few hours. Such sparse traffic has components that cancel."""
-    cluster, dice = start_cluster(1, rank=16), random.Random(1)
+    """A service stops, and three scans begin. Two components fit those only by cancelling where they cross."""
+    cluster = start_cluster(1, "--factors", "signed", rank=3)
     client = Client(cluster.urls)
-    peers = [(f"192.0.2.{it}", dice.choice([53, 80, 443, 443, 8080])) for it in range(200)]
-    for hour in range(24):
-        send(client, [("10.0.0.1", *it, hour, dice.randrange(1, 99)) for it in dice.sample(peers, 30)])
+    rows = [(f"12.0.0.{n // 40}", f"13.0.0.{n % 40}", 443, 0, 3) for n in range(2000)]
+    rows += [("10.0.0.0", f"11.0.{n // 250}.{n % 250}", 22, 1, 1) for n in range(1000)]
+    rows += [(f"10.0.{n // 250}.{n % 250}", "11.0.0.0", 22, 1, 1) for n in range(1000)]
+    rows += [("10.0.0.0", "11.0.0.0", 100 + n, 1, 1) for n in range(1000)]
+    send(client, rows)
+    components = client.get("/v1/versions/latest/components")["components"]
+    cancelled = {f"#{it['id']}" for it in components if it["cancelled"]}
+    assert len(cancelled) == 2
+
     browser.open(f"{cluster.urls[0]}/#/changes?since=1970-01-01")
-
-    def agrees() -> bool:
-        components = client.get("/v1/versions/latest/components")["components"]
-        cancelled = {f"#{it['id']}" for it in components if it["cancelled"]}
-        listed = set(browser.texts("td:nth-child(2) a"))
-        return bool(cancelled & set(browser.texts(".caveat a"))) and not cancelled & listed
-
-    eventually("the page to name them apart", agrees)
+    browser.wait_for(".caveat", "others cancel")
+    assert set(browser.texts(".caveat a")) == cancelled
+    assert set(browser.texts("td:nth-child(2) a")) == {f"#{it['id']}" for it in components} - cancelled
 
 
 def test_asking_again_reads_again(browser: Browser, start_cluster: StartCluster) -> None:
