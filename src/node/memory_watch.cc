@@ -88,6 +88,9 @@ void MemoryWatch::note_work() {
 }
 
 void MemoryWatch::describe(leader::Report& report) {
+  const double on_disk = site_.rpc.env().disk().used_bytes();
+  const double disk_room = report.disk_room_bytes.value.value_or(UINT64_MAX);
+  fullness_ = std::max(memory_fullness_, on_disk / (on_disk + disk_room + 1));
   if (!has_limit()) return;
   spill_room_bytes_ = report.disk_room_bytes.value.value_or(0) + spill::bytes();
   look();
@@ -182,6 +185,7 @@ void MemoryWatch::look() {
   const bool is_at_limit = site_.rpc.env().memory_bytes() > plan_.most_resident();
   const double ledgers = price_of_ledger_ / usual_room() * room;
   const double free = is_at_limit ? 0 : std::max(room - ledgers - tensor, 0.0);
+  memory_fullness_ = price_ * state_.work.heirs()->size() / std::max(room - ledgers, 1.0);
   const bool refuses = ledger::is_for_memory(state_.refusal());
   is_full_ = free < room * (refuses ? policy.free_above : policy.full_below);
   allow(shares ? free : policy.recorded_share * free, room, shares.has_value());

@@ -28,6 +28,7 @@ class MemoryWatch {
   // The limit at which it would be just full.
   uint64_t needed_bytes() const { return needed_bytes_; }
 
+  double fullness() const { return fullness_; }           // See engine::Site.
   MemoryBudget budget() const;                            // It needs no lock.
   bool may_widen_by(const intake::Holdings& more) const;  // See engine::Site.
 
@@ -66,6 +67,8 @@ class MemoryWatch {
   std::atomic<double> price_ = 0;  // Of its share, when it last had a whole one.
   std::atomic<double> price_of_dense_rows_ = 0;
   std::atomic<double> price_of_ledger_ = 0;
+  std::atomic<double> fullness_ = 0;
+  double memory_fullness_ = 0;
   size_t finding_bytes_ = 0;
   uint64_t spill_room_bytes_ = 0;
   uint64_t needed_bytes_ = 0;

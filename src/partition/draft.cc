@@ -31,17 +31,19 @@ Gauge::Gauge(Load total, size_t workers)
                 1 / std::max(kTolerance.arriving * mean_.arriving, kNoiseFloor.arriving)} {}
 
 Draft::Draft(const Placement& placement, std::vector<Load> loads, std::span<const size_t> lost,
-             std::span<const NodeId> workers, Budget budget)
+             std::span<const NodeId> workers, const Weights& weights, Budget budget)
     : placement_(placement),
       loads_(std::move(loads)),
       workers_(workers),
       budget_(budget),
       gauge_(std::accumulate(loads_.begin(), loads_.end(), Load()), workers.size()),
       seats_(placement.size()),
-      distances_(workers.size(), gauge_.distance({})),
       received_(workers.size()),
       sent_(kMaxNodes) {
   check(loads_.size() == placement.size() && !workers.empty(), "there are loads and workers");
+  for (const double share : weights.shares(workers)) {
+    distances_.push_back(gauge_.distance({}, share));
+  }
   std::vector<size_t> seat_of_node(kMaxNodes, kNoSeat);
   for (size_t seat = 0; seat < seats(); ++seat) seat_of_node.at(workers[seat]) = seat;
   for (size_t tile = 0; tile < seats_.size(); ++tile) {

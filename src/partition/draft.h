@@ -6,8 +6,9 @@
 
 namespace tidecp::partition {
 
-// Measures a node's loads as distances from the mean, in units of what is promised: 10% of the
-// stored cells and 25% of the arriving entries. A floor under the units hides noise in small loads.
+// Measures a node's loads as distances from its part of the whole, in units of what is promised:
+// 10% of the stored cells and 25% of the arriving entries. A floor under the units hides noise in
+// small loads.
 class Gauge {
  public:
   Gauge(Load total, size_t workers);
@@ -15,14 +16,17 @@ class Gauge {
   Load size(Load load) const {
     return {load.stored * per_unit_.stored, load.arriving * per_unit_.arriving};
   }
-  Load distance(Load node) const { return size(node - mean_); }
+  // Of a node that should have `share` times the mean.
+  Load distance(Load node, double share) const {
+    return size(node - Load{share * mean_.stored, share * mean_.arriving});
+  }
 
  private:
   Load mean_;
   Load per_unit_;
 };
 
-// Rebalancing starts when a node is kAlarm above the mean or kStarved below it, and ends at kAim.
+// Rebalancing starts when a node is kAlarm above its part or kStarved below it, and ends at kAim.
 inline constexpr double kAlarm = 0.7;
 inline constexpr double kAim = 0.35;
 inline constexpr double kStarved = 2;
@@ -41,7 +45,7 @@ class Draft {
 
   // The `lost` tiles have no seat, like those of owners that are not workers.
   Draft(const Placement& placement, std::vector<Load> loads, std::span<const size_t> lost,
-        std::span<const NodeId> workers, Budget budget);
+        std::span<const NodeId> workers, const Weights& weights, Budget budget);
 
   size_t seats() const { return workers_.size(); }
   size_t seat_of(size_t tile) const { return seats_[tile]; }

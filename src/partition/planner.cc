@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <queue>
+#include <ranges>
 
 #include "partition/draft.h"
 
@@ -138,20 +139,21 @@ void gather_slivers(Draft& draft, std::span<const TileLoad> loads, const Limits&
 }  // namespace
 
 Edits assign_lost(const Placement& placement, std::span<const TileLoad> loads,
-                  std::span<const size_t> lost, std::span<const NodeId> workers,
-                  Strategy strategy) {
+                  std::span<const size_t> lost, std::span<const NodeId> workers, Strategy strategy,
+                  const Weights& weights) {
   check(!workers.empty(), "there is a worker");
   // Recovery takes as long as its busiest node, so even an empty one gets little over its share.
   const Draft::Budget budget{.tiles_received = lost.size() * 5 / 4 / workers.size() + 1};
-  Draft draft(placement, loads_to_plan_by(placement, loads, strategy), lost, workers, budget);
+  Draft draft(placement, loads_to_plan_by(placement, loads, strategy), lost, workers, weights,
+              budget);
   draft.place({lost.begin(), lost.end()}, strategy);
   return draft.edits();
 }
 
-bool is_balanced(std::span<const Load> totals) {
+bool is_balanced(std::span<const Load> totals, std::span<const double> shares) {
   const Gauge gauge(std::accumulate(totals.begin(), totals.end(), Load()), totals.size());
-  return std::ranges::all_of(totals, [&](Load total) {
-    const Load distance = gauge.distance(total);
+  return std::ranges::all_of(std::views::iota(size_t{0}, totals.size()), [&](size_t seat) {
+    const Load distance = gauge.distance(totals[seat], shares.empty() ? 1 : shares[seat]);
     return std::max(distance.stored, distance.arriving) <= kAlarm && distance.stored >= -kStarved;
   });
 }
@@ -161,9 +163,10 @@ bool is_crowded(size_t tiles, size_t tiles_then, size_t workers) {
 }
 
 Edits rebalance(const Placement& placement, std::span<const TileLoad> loads,
-                std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells) {
+                std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells,
+                const Weights& weights) {
   check(loads.size() == placement.size(), "each tile has a load");
-  Draft draft(placement, loads_to_plan_by(placement, loads, strategy), {}, workers,
+  Draft draft(placement, loads_to_plan_by(placement, loads, strategy), {}, workers, weights,
               {.cells = static_cast<double>(budget_cells)});
   Load total;
   for (const TileLoad& load : loads) total += load.load();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "partition/placement.h"
+#include "partition/weights.h"
 
 namespace tidecp::partition {
 
@@ -83,11 +84,13 @@ Edits reshape(const Placement& placement, std::span<const TileLoad> loads, const
 // Spreads the `lost` tiles over `workers`, so that many rebuild them at once. No other tile moves.
 // `loads` may be empty if they are not known.
 Edits assign_lost(const Placement& placement, std::span<const TileLoad> loads,
-                  std::span<const size_t> lost, std::span<const NodeId> workers, Strategy strategy);
+                  std::span<const size_t> lost, std::span<const NodeId> workers, Strategy strategy,
+                  const Weights& weights = {});
 
-// Whether the workers' totals are even enough to leave alone. rebalance() aims well below this
-// mark, and differences that chance explains do not count.
-bool is_balanced(std::span<const Load> totals);
+// Whether the workers' totals are near enough to their `shares` to leave alone. Those are even if
+// none are given. rebalance() aims well below this mark, and differences that chance explains do
+// not count.
+bool is_balanced(std::span<const Load> totals, std::span<const double> shares = {});
 
 // Whether so many tiles were cut since the last rebalance that slivers may be worth gathering.
 bool is_crowded(size_t tiles, size_t tiles_then, size_t workers);
@@ -97,6 +100,7 @@ bool is_crowded(size_t tiles, size_t tiles_then, size_t workers);
 // functions' edits. A node sends and receives at most `budget_cells` each, or one tile. Repeat
 // until it returns nothing.
 Edits rebalance(const Placement& placement, std::span<const TileLoad> loads,
-                std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells);
+                std::span<const NodeId> workers, Strategy strategy, uint64_t budget_cells,
+                const Weights& weights = {});
 
 }  // namespace tidecp::partition

@@ -38,7 +38,8 @@ struct Part {
 
 class Spreader {
  public:
-  Spreader(const Placement& placement, std::span<const NodeId> workers, const Forecast& forecast)
+  Spreader(const Placement& placement, std::span<const NodeId> workers, const Forecast& forecast,
+           const Weights& weights)
       : placement_(placement),
         workers_(workers),
         mean_(static_cast<double>(forecast.entries) / workers.size()),
@@ -47,7 +48,14 @@ class Spreader {
         listed_(forecast.heavy),
         counted_(forecast.counted),
         loads_(kMaxNodes),
-        parts_(kMaxNodes) {}
+        allowances_(kMaxNodes),
+        parts_(kMaxNodes) {
+    const std::vector<double> shares = weights.shares(workers);
+    for (size_t seat = 0; seat < workers.size(); ++seat) {
+      allowances_[workers[seat]] = (shares[seat] - 1) * mean_;
+      loads_[workers[seat]] = -allowances_[workers[seat]];
+    }
+  }
 
   Edits plan(Strategy strategy) && {
     if (!worth_.slices.empty()) cut_heavy();
@@ -76,7 +84,9 @@ class Spreader {
   void take_counts() {
     for (std::vector<Part>& parts : parts_) parts.clear();
     add_slices(worth_.bursts, true);
-    for (const NodeId worker : workers_) loads_[worker] = counted_[worker].arriving;
+    for (const NodeId worker : workers_) {
+      loads_[worker] = counted_[worker].arriving - allowances_[worker];
+    }
     for (const Part& piece : pieces_) {
       loads_[placement_.owner_at(piece.range.first)] -= piece.entries;
     }
@@ -85,7 +95,9 @@ class Spreader {
   // One to each of the workers with the fewest cells, since the lightest are often the same ones.
   void pass_bursts() {
     std::vector<NodeId> takers(workers_.begin(), workers_.end());
-    std::ranges::stable_sort(takers, {}, [&](NodeId node) { return counted_[node].stored; });
+    std::ranges::stable_sort(takers, {}, [&](NodeId node) {
+      return counted_[node].stored / (mean_ + allowances_[node]);
+    });
     for (const NodeId worker : workers_) {
       for (const Part& burst : hottest_parts(worker)) {
         if (loads_[worker] <= kBurstAlarm * mean_ || burst.entries < kLeastPiece) break;
@@ -215,7 +227,8 @@ class Spreader {
   const WorthCutting worth_;
   const std::span<const HeavySlice> listed_;
   const std::span<const Load> counted_;
-  std::vector<double> loads_;             // By node.
+  std::vector<double> loads_;             // By node, less its allowance.
+  std::vector<double> allowances_;        // By node: how many entries above the mean are its due.
   std::vector<std::vector<Part>> parts_;  // By node: those worth cutting.
   std::vector<Part> pieces_;              // Cut off, and waiting for an owner.
   Edits edits_;
@@ -224,9 +237,9 @@ class Spreader {
 }  // namespace
 
 Edits spread(const Placement& placement, const Forecast& forecast, std::span<const NodeId> workers,
-             Strategy strategy) {
+             Strategy strategy, const Weights& weights) {
   if (strategy == Strategy::kNaive) return {};
-  return Spreader(placement, workers, forecast).plan(strategy);
+  return Spreader(placement, workers, forecast, weights).plan(strategy);
 }
 
 }  // namespace tidecp::partition

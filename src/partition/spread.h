@@ -10,6 +10,6 @@ namespace tidecp::partition {
 // workers that are still overloaded then lend out whole bursts, until they end: a source that sends
 // seldom has few cells too.
 Edits spread(const Placement& placement, const Forecast& forecast, std::span<const NodeId> workers,
-             Strategy strategy);
+             Strategy strategy, const Weights& weights = {});
 
 }  // namespace tidecp::partition

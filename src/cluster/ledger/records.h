@@ -33,6 +33,7 @@
 #include "cluster/ledger/triage_book.h"
 #include "cluster/ledger/trial_book.h"
 #include "cluster/ledger/versions.h"
+#include "cluster/ledger/weight_book.h"
 #include "cluster/ledger/work.h"
 
 namespace tidecp::ledger {
@@ -75,6 +76,6 @@ using Record =
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
                  Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
                  RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks, ClaimSensor, StampSensors,
-                 Convert, RevisePatterns, BeginSession, EndSession, ConvertTo, PlanExpiry>;
+                 Convert, RevisePatterns, BeginSession, EndSession, ConvertTo, PlanExpiry, Reweigh>;
 
 }  // namespace tidecp::ledger

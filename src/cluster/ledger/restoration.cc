@@ -59,6 +59,7 @@ void keep_own_books(const State& own, State& next) {
   next.trial = own.trial;
   if (own.roster.protocol() >= kLevel8) next.trial.stage = TrialBook::Stage::kTrial;
   next.work = own.work;
+  next.weights = own.weights;
   next.overload = own.overload;
   next.backlog.refusing = own.backlog.refusing;
   next.refusals = own.refusals;

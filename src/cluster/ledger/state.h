@@ -36,6 +36,7 @@ struct State {
   SensorBook sensors;
   PatternBook patterns;
   ExpiryBook expiry;
+  WeightBook weights;
 
   void apply(uint64_t index, const Record& record);
   void set_members(const std::vector<consensus::Member>& members);

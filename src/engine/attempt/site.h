@@ -40,6 +40,9 @@ struct Site {
   // The table of networks with that checksum or a later one, or null if this node cannot read it.
   // It needs the lock, and may wait.
   std::function<findings::KnownGood::Table(uint64_t checksum)> networks;
+  // How much this node uses of the memory or the disk that an even share may take. It needs no
+  // lock.
+  std::function<double()> fullness = [] { return 0; };
 };
 
 // What stays fixed during one attempt. It borrows the site.

@@ -17,6 +17,8 @@ struct Tally {
   std::optional<double> imprint;  // Of its cells, if they may be fractions and none is deferred.
   uint64_t routed = 0;            // The entries that it dealt out in this step,
   Duration routing{};             // and how long that took it.
+  Duration applying{};            // How long it took to store those that arrived.
+  float fullness = 0;             // See Site::fullness.
 };
 
 }  // namespace tidecp::engine

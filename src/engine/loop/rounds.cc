@@ -177,6 +177,7 @@ bool Rounds::ask_kinds(bool (JobKind::*part)(const Step&), const Step& step) {
 
 std::vector<Tally> Rounds::gather(Tally tally) {
   tally_store(share_, tally);
+  tally.fullness = attempt_.site.fullness();
   const auto counts = locked(env_, [this]() LOCKED { return attempt_.state().batches.counts; });
   if (counts.may_be_fractions() && !share_.old_periods.has_cold())
     tally.imprint = imprint_.of(share_.store);
@@ -223,7 +224,9 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     tally.arrived += part.size();
     tally.newest_time = std::max(tally.newest_time, part.times().bounds().second);
   }
+  const Time delivered_at = env_.now();
   tensor::Cells changes = apply_entries(attempt_, entries, step.through, share_);
+  tally.applying = env_.now() - delivered_at;
   for (JobKind* kind : kinds_) kind->note_entries(entries);
   entries = {};
   uncache_stripes(attempt_, share_.through, step.through, step.round == RoundKind::kCellsOnly);
