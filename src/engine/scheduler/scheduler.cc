@@ -45,7 +45,7 @@ std::optional<Step> Scheduler::decide(const Share& share, bool unpublished) {
 
   // The leader would refuse a version that leaves out a stripe.
   step.publishes = step.through == state.catalog.last() &&
-                   (state.backlog.pending_entries > 0 || !expects_a_round());
+                   (step.through > state.published_through() || !expects_a_round());
   step.pace = pace_.memory();
   step.bulk_bytes_per_second = bulk_rate(plan);
   step.resting_writers = writers_.resting(plan.now());

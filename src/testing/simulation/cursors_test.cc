@@ -27,6 +27,19 @@ TEST_F(Cursors, LogsThatExpireAndGrowAgainCountOnceWhileNodesCrash) {
   EXPECT_TRUE(cluster().marks().contains("a log was sent again after it was forgotten"));
 }
 
+// Ingest moves several cursors in a row with no rows, and waits for each.
+TEST_F(Cursors, BatchesWithNoRowsWaitForNoRound) {
+  found(1);
+  world().run_for(10s);
+  for (int turn = 0; turn < 4; ++turn) {
+    world().run_for(1s);
+    const Time began = cluster().now();
+    for (int batch = 0; batch < 2; ++batch)
+      clients().put(0, clients().new_batch("empty", tensor::Entries(4)));
+    EXPECT_LT(cluster().now() - began, 500ms);
+  }
+}
+
 // A million producers take too long, so this node's book is filled by hand.
 TEST_F(Cursors, AClusterThatIsFullOfPlainProducersTakesThem) {
   found(1);
