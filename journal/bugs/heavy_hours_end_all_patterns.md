@@ -6,4 +6,5 @@ Found by a model that tested the fixes in [patterns-from-cells](../patterns-from
 - **Fix.** The measure begins with the first three hours. Traffic of any weight, from ten cells an hour, closes hours once it has lasted for over 14 and has come in most hours since the closed ones.
 - **Cost.** In a feed that is not dated now, a tiny sensor that is over 14 hours ahead can close real hours, whose rows then count as late. By its cells it looks like what is left when a large sensor stops.
 - **Tests.** `tests/findings/test_patterns_after_heavy_hours.py` and `Detector.AFeedIsFollowedHoweverHeavyItsFirstHoursWere`.
-- **Still open.** After traffic falls below a quarter, 14 hours stay open and are not learnt, so a recurring fibre shows that much later. Closing them sooner would bring back [sensor_ahead_blinds_patterns](sensor_ahead_blinds_patterns.md). Learning them on a copy of the memory should work, and was not tried. The case `weekend` is an expected failure.
+
+**Later:** hours that stayed open were each judged against the closed ones alone, so a recurring fibre or a slow scan in quiet traffic showed up to 14 hours late. A search with several open hours now learns each for the next, in a small table of young fibres and a copy of the rates, and drops both at its end. `Detector.HoursThatStayOpenGiveThePatternsOfClosedOnes` and the case `weekend` show it.

@@ -46,10 +46,7 @@ def test_a_port_scan_in_the_first_hour_does_not_end_patterns(start_cluster: Star
     assert WORM in sources(start_cluster, usual(range(48)) + scan + sweep(MARK, 5) + sweep(WORM, 46))
 
 
-OPEN_HOURS_ARE_NOT_LEARNT = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("end", [38, pytest.param(26, marks=OPEN_HOURS_ARE_NOT_LEARNT)], ids=["control", "weekend"])
+@pytest.mark.parametrize("end", [38, 26], ids=["control", "weekend"])
 def test_a_recurring_fibre_shows_when_traffic_falls_to_a_seventh(start_cluster: StartCluster, end: int) -> None:
     calls = "".join(row(CALLER, "198.51.100.9", 8443, hour, 3) for hour in range(28, 38))
     assert CALLER in sources(start_cluster, usual(range(38)) + sensor(range(end), 500) + sweep(MARK, 5) + calls)

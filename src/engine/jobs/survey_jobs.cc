@@ -2,6 +2,13 @@
 
 namespace tidecp::engine {
 
+uint64_t stored_nonzeros(const Plan& plan) {
+  uint64_t stored = 0;
+  for (const Tally& it : plan.tallies) stored += it.cells.nonzeros;
+  const ledger::Published* const latest = plan.state().latest();
+  return std::max<uint64_t>(stored, latest != nullptr ? latest->figures.nonzeros : 0);
+}
+
 void SurveyJobs::collect() {
   if (surveys_.collect(worker_.attempt)) schedule_.note_change();
   std::optional<Time>& surveyed_at = worker_.progress.surveyed_at;
@@ -34,9 +41,10 @@ SurveyStart SurveyJobs::take_start(const Plan& plan) {
   return schedule_.take_start(
       {.now = now,
        .surveys = surveys,
-       .nonzeros = figures.nonzeros,
+       .nonzeros = stored_nonzeros(plan),
        .workers = plan.attempt.workers->size(),
        .quiet = state.backlog.pending_entries == 0 ? now - plan.last_round_at : 0s,
+       .expiring = plan.jobs.expiring,
        .loading = state.latest() == nullptr || plan.pace.is_load(),
        .stamp = hash(figures.window_start.value_or(Key()), latest.batches + known_good) ^
                 hash({figures.next_component_id, figures.fit_is_exact})});

@@ -6,6 +6,9 @@
 
 namespace tidecp::engine {
 
+// Of all workers. During a load the latest version has far fewer.
+uint64_t stored_nonzeros(const Plan& plan) LOCKED;
+
 struct SurveyCommand {
   SurveyStart start;
   bool republish = false;  // Publish a version, though only the ledger has news.
@@ -23,7 +26,7 @@ class SurveyJobs : public CommandedJob<SurveyCommand> {
   bool before_round(const Step& step) override;
   void note_changes(const tensor::Cells& changes) override;
 
-  bool is_late() const { return surveys_.is_late(worker_.env().now()); }
+  bool is_late() const { return surveys_.is_late(worker_.env().now(), worker_.gate_closed()); }
 
  private:
   SurveyStart take_start(const Plan& plan) LOCKED;

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "findings/policy.h"
+
 namespace tidecp::engine {
 namespace {
 
-constexpr Duration kLongestRest = 4min;  // So that what is new shows within five minutes.
-constexpr Duration kLongestRestInLoad = 15min;
+constexpr Duration kLongestRest = 4min;         // So that what is new shows within five minutes.
+constexpr Duration kLongestRestInHurry = 1min;  // The last search may have left the open periods.
 constexpr Duration kLeastRest = 2s;
 
 // Most feeds have late rows all the time, and these may take a twentieth of it.
@@ -51,11 +53,14 @@ bool PatternSchedule::take_start(const Situation& now) {
   is_outdated_ |= lacks_late_rows_ && may_read_again(now.now);
   const Duration since_start = now.now - *started_at_;
   const Duration rest = now.now - ended_at_;
-  if (!is_outdated_ || rest < kLeastRest || (now.loading && since_start < kLongestRestInLoad))
+  const Duration rest_in_load =
+      std::max(findings::kPolicy.longest_shared_rest,
+               Duration(findings::kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)));
+  if (!is_outdated_ || rest < kLeastRest || (now.loading && since_start < rest_in_load))
     return false;
   const bool has_grown = entries_ > 0 && entries_ >= kGrowth * now.nonzeros;
-  const bool is_due = since_start >= kLongestRest || now.quiet >= kLongPause ||
-                      (has_grown && rest >= kLeastRestInGrowth);
+  const bool is_due = since_start >= (is_hurried_ ? kLongestRestInHurry : kLongestRest) ||
+                      now.quiet >= kLongPause || (has_grown && rest >= kLeastRestInGrowth);
   const Duration spent = std::max<Duration>(0s, spent_in_pauses_ - since_start / kRestsForEachPaid);
   const bool are_few = entries_ > 0 && entries_ < std::min(kFewEntries, kSmallShare * now.nonzeros);
   if (!is_due && (now.quiet < kShortPause || spent >= kPauseBudget || are_few)) return false;

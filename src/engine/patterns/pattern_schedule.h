@@ -15,6 +15,7 @@ class PatternSchedule {
     Duration quiet{};      // For how long no entries have come or waited.
     bool loading = false;  // A backlog needs the processors.
     uint64_t stamp = 0;    // It changes with the window and the known-good list.
+    size_t workers = 1;
   };
 
   struct Outcome {

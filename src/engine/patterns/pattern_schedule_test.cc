@@ -48,6 +48,15 @@ TEST(PatternSchedule, LateRowsThatWerePutOffGetASearchOfTheirOwn) {
   EXPECT_EQ(starts, (std::vector{2, 50, 212}));
 }
 
+TEST(PatternSchedule, ALargeLoadIsSearchedLessOften) {
+  for (const auto [nonzeros, minutes] : {std::pair(3'000'000'000UL, 15), {30'000'000'000, 21}}) {
+    PatternSchedule schedule;
+    PatternSchedule::Situation now{.nonzeros = nonzeros, .loading = true, .workers = 48};
+    while (!schedule.take_start(now)) now.now += 1min;
+    EXPECT_EQ(now.now, Time() + minutes * 1min);
+  }
+}
+
 TEST(PatternSchedule, AFewEntriesWaitForALongPause) { EXPECT_EQ(starts_of(1, 5), std::vector{50}); }
 
 }  // namespace

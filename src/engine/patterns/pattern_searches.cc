@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "engine/jobs/survey_jobs.h"
 #include "engine/survey/surveys.h"
 #include "findings/novelty/detector.h"
+#include "tensor/runs/run.h"
 
 namespace tidecp::engine {
 namespace {
@@ -13,6 +15,9 @@ using patterns::Detector;
 // Of the memory for surveys. With less than the second, few patterns would be found.
 constexpr double kMemoryShare = 0.5;
 constexpr double kLeastBytes = 8 << 20;
+
+// About 20 MB, and thirty times what a worker of the largest benchmark gets between searches.
+constexpr size_t kMostLatePieces = 2 << 20;
 
 bool record(const Attempt& attempt, const Detector::Result& before, const Detector::Result& after) {
   try {
@@ -50,11 +55,12 @@ void PatternSearches::plan(Plan& plan) {
   if (job_ || !plan.attempt.settings.schema.is_flows()) return;
   command_.start = schedule_.take_start(
       {.now = plan.now(),
-       .nonzeros = latest->figures.nonzeros,
+       .nonzeros = stored_nonzeros(plan),
        .quiet = state.backlog.pending_entries == 0 ? plan.now() - plan.last_round_at : 0s,
        .loading = plan.pace.is_load(),
        .stamp = hash(plan.share.window().first,
-                     state.findings.known_good_stamp(worker_.env().wall_seconds()))});
+                     state.findings.known_good_stamp(worker_.env().wall_seconds())),
+       .workers = plan.attempt.workers->size()});
   command_.may_read_again = command_.start && schedule_.may_read_again(plan.now());
   command_.is_hurried = command_.start && schedule_.is_hurried();
 }
@@ -68,18 +74,34 @@ void PatternSearches::note_tallies(std::span<const Tally> /*before*/, std::span<
 void PatternSearches::note_changes(const tensor::Cells& changes) {
   if (!worker_.attempt.settings.schema.is_flows()) return;
   const tensor::Labels& bins = changes.labels(flows::kHour);
-  for (const tensor::Index bin : changes.named(flows::kHour)) changed_.insert(bins[bin].low);
+  tensor::Runs late;
+  for (const tensor::RunPointer& run : changes.runs()) {
+    uint64_t first = UINT64_MAX;
+    for (const tensor::Index bin : std::views::keys(run->nonzeros_by_time())) {
+      changed_.insert(bins[bin].low);
+      first = std::min(first, bins[bin].low);
+    }
+    if (first < *closed_end_) late.push_back(run);
+  }
+  const tensor::Cells more(changes.values(), changes.labels(), std::move(late));
+  late_pieces_ += more.pieces();
+  late_pieces_ <= kMostLatePieces ? late_.push(more) : void(late_ = {});
 }
 
 bool PatternSearches::before_round(const Step& /*step*/) {
   if (!command_.start) return command_.republish;
+  *closed_end_ = UINT64_MAX;
   auto search = [store = worker_.share.store, window_start = worker_.share.window().first.low,
                  detector = detector_, changed = std::exchange(changed_, {}),
-                 command = command_](const Attempt& attempt, Team& team) {
+                 late = std::exchange(late_, {}),
+                 has_all_late = std::exchange(late_pieces_, 0) <= kMostLatePieces,
+                 closed_end = closed_end_, command = command_](const Attempt& attempt, Team& team) {
     Detector::Terms terms{
         .bin_seconds = attempt.settings.schema.bin_seconds(),
         .memory_bytes = std::max(kLeastBytes, kMemoryShare * attempt.budget().survey),
         .changed = changed,
+        .late = has_all_late ? std::optional(late.sum(attempt.settings)) : std::nullopt,
+        .note_closed_end = [&](uint64_t end) { *closed_end = end; },
         .may_read_again = command.may_read_again,
         .is_hurried = command.is_hurried};
     const Shared<patterns::List> list = locked(attempt.env(), [&]() LOCKED {

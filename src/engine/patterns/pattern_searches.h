@@ -34,6 +34,10 @@ class PatternSearches : public CommandedJob<PatternCommand> {
   std::shared_ptr<patterns::Detector> detector_;
   std::optional<Job<PatternSchedule::Outcome>> job_;
   std::set<uint64_t> changed_;  // The bins that have had rows since the last search began.
+  ChangeList late_;             // Those rows, if their bins lie before `closed_end_`,
+  size_t late_pieces_ = 0;      // unless they are too many.
+  // The end of the periods that are closed, or that the running search closes.
+  std::shared_ptr<std::atomic<uint64_t>> closed_end_ = std::make_shared<std::atomic<uint64_t>>(0);
   PatternSchedule schedule_;
 };
 

@@ -70,7 +70,7 @@ std::optional<SurveyDepth> SurveySchedule::choose_deep(const Situation& now) con
        std::min<Duration>(kPolicy.full_rest_per_cell * now.nonzeros, kPolicy.longest_shared_rest)});
   if (full_.is_outdated && is_overdue(now, rest)) return SurveyDepth::kFull;
   if (now.loading) return std::nullopt;
-  if (is_full_due(now, rest)) return SurveyDepth::kFull;
+  if (is_full_due(now, rest) && !now.expiring) return SurveyDepth::kFull;
   const bool paid = has_new_bin_ && entries_ >= kPolicy.beacon_survey_growth * now.nonzeros;
   const auto beacon_rest =
       std::max<Duration>(paid ? 0s : rest / kPolicy.beacon_haste, quick_interval(now.workers));

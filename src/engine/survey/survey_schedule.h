@@ -47,8 +47,9 @@ class SurveySchedule {
     SurveyState surveys;
     uint64_t nonzeros = 0;
     size_t workers = 1;
-    Duration quiet{};      // For how long no entries have come or waited.
-    bool loading = false;  // A backlog needs the processors.
+    Duration quiet{};       // For how long no entries have come or waited.
+    bool expiring = false;  // A bin is about to leave, which would outdate a full survey.
+    bool loading = false;   // A backlog needs the processors.
     // It changes with the latest version's batches, window and components, and with the known-good
     // hosts.
     uint64_t stamp = 0;

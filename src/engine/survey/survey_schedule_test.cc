@@ -63,6 +63,15 @@ TEST(SurveySchedule, TakesTheFirstPauseAtOnceButNotEachOfAFeedThatHasMany) {
   EXPECT_LE(ticks.size(), 9);
 }
 
+TEST(SurveySchedule, APauseWaitsForAnExpiryThatIsUnderWay) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{.nonzeros = 300'000'000, .quiet = 1s, .expiring = true};
+  for (int second = 0; second < 20; ++second, now.now += 1s)
+    EXPECT_NE(schedule.take_start(now).deep, SurveyDepth::kFull);
+  now.expiring = false;
+  EXPECT_EQ(schedule.take_start(now).deep, SurveyDepth::kFull);
+}
+
 TEST(SurveySchedule, ASurveyThatGivesUpDoesNotPutOffTheNext) {
   SurveySchedule schedule;
   SurveySchedule::Situation now{.nonzeros = 300'000'000};

@@ -200,8 +200,10 @@ SurveyState Surveys::state() const {
   return state;
 }
 
-bool Surveys::is_late(Time now) const {
-  return deep_.has_value() && now > deep_began_at_ + kLongestInSpareTime;
+bool Surveys::is_late(Time now, bool version_waits) const {
+  const Duration longest =
+      version_waits ? findings::kPolicy.longest_shared_rest : kLongestInSpareTime;
+  return deep_.has_value() && now > deep_began_at_ + longest;
 }
 
 bool Surveys::collect(const Attempt& attempt) {

@@ -26,7 +26,7 @@ class Surveys {
   std::optional<Time> full_ended_at() const { return full_ended_at_; }
 
   // Whether a deep survey has run so long that spare time is not enough for it.
-  bool is_late(Time now) const;
+  bool is_late(Time now, bool version_waits) const;
 
   // Throws what a survey threw. Says whether one has ended that could not record its findings.
   bool collect(const Attempt& attempt) LOCKED;

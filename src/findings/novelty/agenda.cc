@@ -103,7 +103,6 @@ Periods up_to(Periods periods, uint64_t last) {
 // The periods that have had rows since they were judged.
 struct Lateness {
   Counts periods;
-  std::map<uint64_t, uint64_t> gains;
   double new_cells = 0;
 };
 
@@ -114,7 +113,7 @@ Lateness find_late(Periods judged, const Agenda::Situation& now) {
     const uint64_t before = found != now.listed.closed.end() ? found->second : 0;
     if (cells == before && !now.changed.contains(start)) continue;
     late.periods.emplace_back(start, cells);
-    late.new_cells += static_cast<double>(late.gains[start] = cells - std::min(cells, before));
+    late.new_cells += static_cast<double>(cells - std::min(cells, before));
   }
   return late;
 }
@@ -182,8 +181,7 @@ Agenda Agenda::of(const Situation& now) {
   const bool has_all = !has_expired || judged.size() >= kListedPeriods + FibreMemory::kTicks;
   const bool is_outdated =
       !late.periods.empty() || (has_all && now.known_good != listed.known_good);
-  const bool has_time = !now.is_hurried && (now.may_read_again ||
-                                            sum_of(has_all ? judged : late.periods) <= kFewCells);
+  const bool has_time = !now.is_hurried && (now.may_read_again || sum_of(judged) <= kFewCells);
 
   Agenda agenda{.progress = listed};
   const bool is_far_behind = front.closed > judged_so_far.size() + kMostRead;
@@ -202,19 +200,20 @@ Agenda Agenda::of(const Situation& now) {
       add_starts(judged.last(std::min<size_t>(judged.size(), kRelearntTicks)), agenda.relearnt);
       agenda.starts_anew = true;
       agenda.settling_ticks = settling_ticks_of(agenda.relearnt.size());
-    } else if (has_time) {
-      add_starts(late.periods, agenda.late);
-      agenda.late_cells = late.gains;
     } else {
-      agenda.puts_off = is_outdated;
+      add_starts(late.periods, agenda.late);
+      agenda.puts_off = has_all && is_outdated;
     }
   }
   const uint64_t last_open = periods[front.newest_real].first + kMostOpen * now.period_seconds;
   const Periods open = up_to(periods.subspan(front.closed), last_open - 1);
-  add_starts(open.first(std::min(open.size(), kMostOpen)), agenda.open);
+  // A hurried feed will soon have closed the open periods too.
+  if (!now.is_hurried || agenda.closing.empty() || agenda.closing.back() < now.newest_listed)
+    add_starts(open.first(std::min(open.size(), kMostOpen)), agenda.open);
 
   std::map<uint64_t, uint64_t>& closed = agenda.progress.closed;
   for (const auto* starts : {&agenda.relearnt, &agenda.late, &agenda.closing}) {
+    if (starts == &agenda.late && agenda.puts_off) continue;
     for (const uint64_t start : *starts) closed[start] = now.cells.at(start);
   }
   while (closed.size() > kMostRead + 1) closed.erase(closed.begin());

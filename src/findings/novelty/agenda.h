@@ -16,9 +16,8 @@ struct Agenda {
   std::vector<uint64_t> closing;   // These are judged and learnt,
   std::vector<uint64_t> open;      // and these only judged.
 
-  std::map<uint64_t, uint64_t> late_cells;    // How many each late period has gained.
   std::optional<uint64_t> judges_again_from;  // The patterns that began then or later are void.
-  bool puts_off = false;                      // Late rows must wait for a later search.
+  bool puts_off = false;                      // A later search has to read all again.
   Progress progress;                          // Once this has been done.
 
   struct Situation {
@@ -32,11 +31,10 @@ struct Agenda {
     int64_t clock = INT32_MAX;
     bool may_read_again = true;  // There is time to read a large tensor again, for late rows.
     bool is_hurried = false;     // There is none even for a small one.
+    uint64_t newest_listed = 0;  // The last period of any listed pattern.
   };
 
   static Agenda of(const Situation& now);
-
-  bool reads_again() const { return starts_anew || !late.empty(); }
 
   // The oldest of the periods whose patterns are listed. Only those with cells count, so that no
   // leap of the dates ends a pattern.

@@ -78,6 +78,20 @@ Census take_census(Team& team, const tensor::CellStore& store, const Detector::T
                 [](Census& sum, Census more) { sum.add(std::move(more)); });
 }
 
+// A store with the tiles of another, and only what some changes have added there.
+tensor::CellStore store_of(const tensor::Cells& changes, const tensor::CellStore& like) {
+  tensor::CellStore store(like.modes(), like.values(), like.atom());
+  for (const tensor::RunPointer& run : changes.runs()) {
+    const tensor::Cells added =
+        store.apply(tensor::Cells(changes.values(), changes.labels(), {run}).entries());
+    store.compact(10 * added.pieces());
+  }
+  std::vector<Range> ranges;
+  std::ranges::transform(like.tiles(), std::back_inserter(ranges), &tensor::Tile::range);
+  store.recut(ranges);
+  return store;
+}
+
 // Each is scored again by what the candidates before it have left it.
 std::vector<Sighting> sightings_of(Claims claims, const Followed& followed,
                                    std::span<const Candidate> candidates) {
@@ -113,95 +127,98 @@ std::vector<Sighting> sightings_of(Claims claims, const Followed& followed,
 
 class Detector::Search {
  public:
-  enum class Purpose : uint8_t { kRelearn, kLate, kClose, kLook };
+  enum class Purpose : uint8_t { kRelearn, kLate, kClose, kLook, kDraft };
 
   Search(Detector& own, Team& team, const tensor::CellStore& store, const Terms& terms,
          Tracker& tracker)
       : own_(own), team_(team), store_(store), terms_(terms), tracker_(tracker) {}
 
   // A period that is too large has the last of the sources that are counted.
-  void carry_out(const Agenda& agenda, const std::map<uint64_t, uint64_t>& last_sources) {
+  void carry_out(const Agenda& agenda, std::map<uint64_t, uint64_t> last_sources) {
     using enum Purpose;
-    late_cells_ = agenda.late_cells;
+    last_sources_ = std::move(last_sources);
+    earlier_ = own_.learnt_;
     const uint64_t seconds = period_seconds(terms_.bin_seconds);
+    if (!agenda.late.empty()) judge_late(agenda.late);
+
     std::vector<Period> coming;
-    std::vector<Purpose> purposes;
-    for (const auto& [starts, purpose] : {std::pair(&agenda.relearnt, kRelearn),
-                                          {&agenda.closing, kClose},
-                                          {&agenda.open, kLook}}) {
+    for (const auto* starts : {&agenda.relearnt, &agenda.closing, &agenda.open}) {
       for (const uint64_t start : *starts) {
-        const uint32_t first = own_.learnt_.empty() ? 0 : own_.learnt_.back().tick + 1;
+        const uint32_t first = earlier_.empty() ? 0 : earlier_.back().tick + 1;
         coming.push_back({start, seconds, static_cast<uint32_t>(first + coming.size())});
-        purposes.push_back(purpose);
       }
     }
-    // An open period is judged against those that have been learnt.
-    const size_t to_learn = coming.size() - agenda.open.size();
-    if (to_learn == 0 && own_.learnt_.empty()) coming.clear();
+    const auto to_learn = std::span(coming).first(coming.size() - agenda.open.size());
+    const auto open = std::span(coming).last(agenda.open.size());
     const uint64_t window =
         terms_.window_bins > 0 ? terms_.window_bins * terms_.bin_seconds / seconds : UINT64_MAX;
-    const auto take = [&](const Period& period, Purpose purpose,
-                          std::span<Memories::Group> groups) {
-      const auto last = last_sources.find(period.start);
-      read(period, purpose, groups, last != last_sources.end() ? last->second : UINT64_MAX);
-    };
-    // The fibres of an older period may have been forgotten, and would seem new.
-    for (const Period& it :
-         std::span(own_.learnt_).last(std::min<size_t>(own_.learnt_.size(), FibreMemory::kTicks))) {
-      if (it.tick >= kSettlingTicks && std::ranges::binary_search(agenda.late, it.start))
-        take({it.start, seconds, own_.learnt_.back().tick}, kLate,
-             own_.memories_.as_they_are(store_));
+    const auto groups = own_.memories_.prepare(store_, own_.learnt_, to_learn, window,
+                                               kFibresShare * terms_.memory_bytes);
+    for (size_t i = 0; i < to_learn.size(); ++i) {
+      read(store_, to_learn[i], i < agenda.relearnt.size() ? kRelearn : kClose, groups,
+           own_.rates_);
+      own_.learnt_.push_back(to_learn[i]);
+      if (own_.learnt_.size() > kRelearntTicks) own_.learnt_.erase(own_.learnt_.begin());
     }
-    const auto groups =
-        own_.memories_.prepare(store_, own_.learnt_, std::span(coming).first(to_learn), window,
-                               kFibresShare * terms_.memory_bytes);
-    for (size_t i = 0; i < coming.size(); ++i) {
-      if (purposes[i] == kLook && own_.learnt_.back().tick + 1 < kSettlingTicks) break;
-      take(coming[i], purposes[i], groups);
-    }
+    if (!open.empty() && open[0].tick >= kSettlingTicks) judge_open(open, groups);
   }
 
  private:
-  void read(const Period& period, Purpose purpose, std::span<Memories::Group> groups,
-            uint64_t last_source) {
-    const Rates::Turn turn{
-        period.tick, period.tick >= kSettlingTicks,
-        purpose == Purpose::kRelearn || purpose == Purpose::kClose,
-        static_cast<size_t>(kRatesShare * terms_.memory_bytes / own_.rates_.size())};
-    const bool claims = turn.judges && purpose != Purpose::kRelearn;
-    if (!claims && !turn.learns) return;
+  // It reads only the late rows. They are learnt as if they were of the newest period.
+  void judge_late(std::span<const uint64_t> starts) {
+    const tensor::CellStore late = terms_.late ? store_of(*terms_.late, store_) : store_;
+    const Period newest = earlier_.back();
+    for (const uint64_t start : starts) {
+      const auto own = std::ranges::find(earlier_, start, &Period::start);
+      if (own != earlier_.end() && own->tick < kSettlingTicks) continue;
+      read(late, {start, newest.seconds, newest.tick}, Purpose::kLate,
+           own_.memories_.as_they_are(store_), own_.rates_);
+    }
+  }
+
+  // What one open period teaches holds for the next, but only during this search.
+  void judge_open(std::span<const Period> open, std::span<Memories::Group> groups) {
+    if (open.size() == 1) return read(store_, open[0], Purpose::kLook, groups, own_.rates_);
+    std::vector<Rates> rates = own_.rates_;
+    std::vector<Memories::Group> drafts = Memories::with_drafts(groups, store_, open);
+    for (const Period& it : open) read(store_, it, Purpose::kDraft, drafts, rates);
+  }
+
+  void read(const tensor::CellStore& store, const Period& period, Purpose purpose,
+            std::span<Memories::Group> groups, std::span<Rates> rates) {
+    const bool learns = purpose == Purpose::kRelearn || purpose == Purpose::kClose;
     const bool is_late = purpose == Purpose::kLate;
+    const Rates::Turn turn{
+        period.tick, period.tick >= kSettlingTicks, learns || purpose == Purpose::kDraft,
+        static_cast<size_t>(kRatesShare * terms_.memory_bytes / rates.size()), is_late};
+    const bool claims = turn.judges && purpose != Purpose::kRelearn;
     const Followed followed = claims && !is_late ? agree_on_followed(period) : Followed();
-    const PeriodPass::Terms terms{store_,      terms_.known_good,
-                                  period,      is_late ? std::span<Period>() : own_.learnt_,
-                                  turn.learns, claims,
-                                  followed,    own_.services_,
-                                  last_source, is_late};
+    const auto last = last_sources_.find(period.start);
+    const PeriodPass::Terms terms{store,
+                                  terms_.known_good,
+                                  period,
+                                  is_late ? std::span<Period>() : earlier_,
+                                  learns,
+                                  claims,
+                                  followed,
+                                  own_.services_,
+                                  last != last_sources_.end() ? last->second : UINT64_MAX,
+                                  is_late};
     PeriodPass pass(terms);
-    PeriodPass::Counted counted = pass.count(groups, own_.rates_.size() * team_.size());
-    if (is_late && has_forgotten(counted.births_by_port, late_cells_.at(period.start))) return;
+    PeriodPass::Counted counted = pass.count(groups, rates.size() * team_.size());
     // In the first period all fibres are new, which says nothing of rates.
     if (period.tick > 0) {
-      const Candidates best = judge_parts(Counts::deal(team_, std::move(counted.by_thread)), turn);
+      const Candidates best =
+          judge_parts(Counts::deal(team_, std::move(counted.by_thread)), turn, rates);
       if (claims) claim(pass, best, followed, purpose);
-      if (turn.learns) {
+      if (learns) {
         team_.sum(counted.births_by_port);
         own_.ports_.learn(counted.births_by_port);
         own_.services_.clear();
         for (const auto& [callers, target] : best.services) own_.services_.insert(target);
       }
     }
-    if (!turn.learns) return;
-    own_.learnt_.push_back(period);
-    if (own_.learnt_.size() > kRelearntTicks) own_.learnt_.erase(own_.learnt_.begin());
-  }
-
-  // A full memory forgets the oldest fibres, which then seem to have come late. That shows as
-  // more births than the period has gained cells. A few may be old fibres that have risen.
-  bool has_forgotten(std::span<const double> births_by_port, uint64_t gained) {
-    std::array births{std::reduce(births_by_port.begin(), births_by_port.end())};
-    team_.sum(births);
-    return births[0] > static_cast<double>(gained + kLeastBirths);
+    if (!is_late) earlier_.push_back(period);
   }
 
   Followed agree_on_followed(const Period& period) {
@@ -210,10 +227,11 @@ class Detector::Search {
     return team_.agree(followed);
   }
 
-  Candidates judge_parts(std::vector<std::vector<Counts::Part>> pieces, Rates::Turn turn) {
+  Candidates judge_parts(std::vector<std::vector<Counts::Part>> pieces, Rates::Turn turn,
+                         std::span<Rates> rates) {
     std::vector<Candidates> by_part(pieces.size());
     parallel_for(pieces.size(), [&](size_t i, int /*slot*/) {
-      by_part[i] = judge(joined(std::move(pieces[i])), own_.ports_, turn, own_.rates_[i]);
+      by_part[i] = judge(joined(std::move(pieces[i])), own_.ports_, turn, rates[i]);
     });
     Candidates all;
     for (const Candidates& it : by_part) all.add(it);
@@ -236,9 +254,9 @@ class Detector::Search {
       throw Error(Code::kCorrupt, "a worker has claims of no anchor");
     }
     tracker_.add(sightings_of(std::move(claims), followed, candidates),
-                 purpose == Purpose::kLook   ? Tracker::Stage::kOpen
+                 purpose == Purpose::kClose  ? Tracker::Stage::kClosing
                  : purpose == Purpose::kLate ? Tracker::Stage::kLate
-                                             : Tracker::Stage::kClosing);
+                                             : Tracker::Stage::kOpen);
   }
 
   Detector& own_;
@@ -246,7 +264,8 @@ class Detector::Search {
   const tensor::CellStore& store_;
   const Terms& terms_;
   Tracker& tracker_;
-  std::map<uint64_t, uint64_t> late_cells_;
+  std::map<uint64_t, uint64_t> last_sources_;
+  std::vector<Period> earlier_;  // Those that have been learnt, or read in this search.
 };
 
 Detector::Result Detector::search(Team& team, const tensor::CellStore& store, const Result& listed,
@@ -263,6 +282,9 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
                         .clock = census.latest_clock,
                         .may_read_again = terms.may_read_again,
                         .is_hurried = terms.is_hurried};
+  for (const Shared<Pattern>& it : listed.patterns) {
+    if (!it->open.empty()) now.newest_listed = std::max(now.newest_listed, it->open.last_seen());
+  }
   if (!learnt_.empty()) now.learnt = learnt_.back().start;
   std::map<uint64_t, uint64_t> last_sources;
   for (const auto& [start, it] : census.periods) {
@@ -272,6 +294,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   }
   Agenda agenda;
   std::tie(agenda, last_sources) = team.agree(std::pair(Agenda::of(now), last_sources));
+  terms.note_closed_end(agenda.progress.newest() + seconds);
   // What is not closed yet will be read in any case.
   changed_.erase(changed_.upper_bound(agenda.puts_off ? listed.progress.newest() : 0),
                  changed_.end());
@@ -295,7 +318,7 @@ Detector::Result Detector::search(Team& team, const tensor::CellStore& store, co
   has_counted_ = !terms.is_hurried;
   Patterns counted = has_counted_ ? recount(team, store, found, listed.patterns, stored) : found;
   if (!team.is_root()) return {};
-  return {std::move(counted), agenda.progress, agenda.reads_again(), agenda.puts_off};
+  return {std::move(counted), agenda.progress, agenda.starts_anew, agenda.puts_off};
 }
 
 size_t Detector::bytes() const {

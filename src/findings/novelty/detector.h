@@ -26,8 +26,14 @@ class Detector {
     int64_t clock = INT32_MAX;
     std::set<uint64_t>
         changed;  // The bins in which this worker has had rows since its last search.
+    // Those changes, or at least the ones that lie before the end which that search has noted. It
+    // does so as soon as it knows which periods it closes. Without them, late periods are read
+    // whole.
+    std::optional<tensor::Cells> late;
+    std::function<void(uint64_t end)> note_closed_end = [](uint64_t /*end*/) {};
     bool may_read_again = true;  // There is time to read a large tensor again, for late rows.
-    bool is_hurried = false;     // Late rows and the figures are left to a later search.
+    bool is_hurried =
+        false;  // The figures are left to a later search, and so is all that would be read twice.
   };
 
   struct Result {
@@ -48,9 +54,8 @@ class Detector {
   class Search;
 
   std::vector<Period> learnt_;  // The last two days'.
-  std::set<uint64_t>
-      changed_;               // On the root: the closed periods whose late rows have been put off.
-  bool has_counted_ = false;  // The last search has given the patterns their figures.
+  std::set<uint64_t> changed_;  // On the root: the closed periods that are yet to be read again.
+  bool has_counted_ = false;    // The last search has given the patterns their figures.
   Memories memories_;
   std::vector<Rates> rates_;  // Of each of this worker's parts.
   PortShares ports_;

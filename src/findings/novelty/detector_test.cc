@@ -82,6 +82,20 @@ std::multiset<std::string> shapes_of(const Detector::Result& result) {
   return shapes;
 }
 
+// All that a reader is shown of each pattern's labels, hours and figures.
+std::multiset<std::string> figures_of(const Detector::Result& result) {
+  std::multiset<std::string> all;
+  for (const Shared<Pattern>& it : result.patterns) {
+    const Block block = it->whole();
+    all.insert(fmt::format("{:x} {}x{}x{} from {} to {}: {} hours, {} cells, {} flows",
+                           block.factors[kSrc].span.first.low, block.label_count(kSrc),
+                           block.label_count(kDst), block.label_count(kPort),
+                           (block.first_seen - kStart) / 3600, (block.last_seen() - kStart) / 3600,
+                           block.periods.size(), block.cells, block.flows));
+  }
+  return all;
+}
+
 Scene many_attacks() {
   Scene scene(12);
   scene.scan_ports(200, 4);
@@ -306,6 +320,79 @@ TEST(Detector, LateRowsOfAShortWindowAreJudgedAndMakeNoDailyJobNew) {
     EXPECT_TRUE(it == first_day || it->whole().flows == 120);
 }
 
+// Watches 60 hours through a window of 48, and then gets some late rows of one hour.
+Detector::Result with_late_rows(Scene scene, uint64_t hour, auto add_rows) {
+  const auto window_at = [&](uint64_t end) {
+    tensor::CellStore store = scene.store(end);
+    store.drop_before({0, time_of(end - std::min<uint64_t>(end, 48))});
+    return store;
+  };
+  Watch watch;
+  for (uint64_t end = 12; end <= 60; end += 6) watch.search(window_at(end));
+  Scene late(0);
+  add_rows(scene);
+  add_rows(late);
+  return watch.search(window_at(60), {.changed = {time_of(hour)}, .late = late.store().cells()});
+}
+
+TEST(Detector, LateRowsOfAnyHourOfAShortWindowAreJudged) {
+  for (const uint64_t hour : {13, 30, 58}) {
+    const auto scan = [&](Scene& it) { it.scan_ports(50, hour); };
+    EXPECT_THAT(shapes_of(with_late_rows(Scene(60), hour, scan)), ElementsAre("1x1x50x1")) << hour;
+  }
+}
+
+TEST(Detector, AHeavyLateFibreIsJudgedByTheOtherCallersOfItsPort) {
+  Scene scene(60);
+  for (uint64_t hour = 0; hour < 60; ++hour) {
+    for (uint32_t i = 0; i < 20; ++i) scene.add(client(i), kServer, 873, hour, 500 + 20 * i);
+  }
+  const auto calls = [](Scene& it) {
+    it.add(client(100), kServer, 873, 50, 700);
+    it.add(client(101), kServer, 22, 50, 700);
+  };
+  const Detector::Result result = with_late_rows(scene, 50, calls);
+  ASSERT_THAT(shapes_of(result), ElementsAre("1x1x1x1"));
+  EXPECT_EQ(result.patterns[0]->whole().factors[kPort].span.first.low, 22);
+}
+
+TEST(Detector, HoursThatStayOpenGiveThePatternsOfClosedOnes) {
+  Scene scene(20);
+  for (uint64_t hour = 11; hour < 20; ++hour) {
+    scene.add(client(9), ipv4(0x08080404), 8443, hour, 3);
+    scene.scan_ports(3, hour, 10 * hour);
+    for (uint32_t i = 0; i < 50; ++i) scene.add(ipv4(mix(i)), ipv4(0x0a040001), 80, hour, 2);
+  }
+  const Detector::Result closed = scene.search();
+  for (uint64_t hour = 0; hour < 10; ++hour) {
+    for (uint32_t i = 0; i < 2000; ++i) scene.add(client(100 + i), kServer, 443, hour);
+  }
+  const Detector::Result open = scene.search();
+  ASSERT_EQ(open.progress.newest(), time_of(8));
+  EXPECT_EQ(closed.patterns.size(), 3);
+  EXPECT_EQ(figures_of(open), figures_of(closed));
+}
+
+TEST(Detector, AHurriedSearchLeavesTheOpenHourToTheNextAndEndsNoPattern) {
+  Scene scene(10);
+  scene.scan_ports(100, 7);
+  Watch watch;
+  EXPECT_THAT(watch.search(scene.store(8), {.is_hurried = true}).patterns, IsEmpty());
+  for (const uint64_t end : {8, 9}) {
+    EXPECT_THAT(shapes_of(watch.search(scene.store(end), {.is_hurried = true})),
+                ElementsAre("1x1x100x1"));
+  }
+}
+
+TEST(Detector, AWideSweepCountsTheOldFibresAmongItsTargets) {
+  Scene scene(8);
+  for (uint64_t hour = 0; hour < 8; ++hour) scene.scan_ports(30, hour, 500);
+  scene.scan_ports(2000, 4);
+  const Detector::Result result = scene.search();
+  ASSERT_THAT(shapes_of(result), ElementsAre("1x1x2000x1"));
+  EXPECT_EQ(result.patterns[0]->whole().flows, 2030);
+}
+
 TEST(Detector, NewCallersOfAQuietPortAddUp) {
   for (const auto [callers, busy_hours] : {std::pair(3, 20), {5, 20}, {3, 0}, {5, 0}}) {
     Scene scene(busy_hours);
@@ -350,20 +437,6 @@ std::vector<Row> draw_rows(std::mt19937_64& random, uint64_t hours) {
     }
   }
   return rows;
-}
-
-// All that a reader is shown of each pattern's labels, hours and figures.
-std::multiset<std::string> figures_of(const Detector::Result& result) {
-  std::multiset<std::string> all;
-  for (const Shared<Pattern>& it : result.patterns) {
-    const Block block = it->whole();
-    all.insert(fmt::format("{:x} {}x{}x{} from {} to {}: {} hours, {} cells, {} flows",
-                           block.factors[kSrc].span.first.low, block.label_count(kSrc),
-                           block.label_count(kDst), block.label_count(kPort),
-                           (block.first_seen - kStart) / 3600, (block.last_seen() - kStart) / 3600,
-                           block.periods.size(), block.cells, block.flows));
-  }
-  return all;
 }
 
 void expect_figures_of_own_cells(const Block& block, std::span<const Row> rows) {

@@ -42,26 +42,31 @@ uint32_t births_in(std::span<const Target> words) {
   return births;
 }
 
-// Some of the fibres to one host and port.
-struct Crowd {
-  double fibres = 0;
-  double sum = 0;  // Of their values,
-  double squares = 0;
+// One usual cell stands in for a crowd that is small.
+double surprise_among(Crowd all, double value) {
+  all.add(kUsualValue, 1);
+  const double mean = all.sum / all.fibres;
+  const double variance = std::max(0.0, all.squares / all.fibres - mean * mean) + kLeastVariance;
+  const double excess = std::max(0.0, value - mean);
+  return std::max(0.0, excess * excess / (2 * variance) - kFreeSurprise);
+}
 
-  void add(double value, double count) {
-    *this = {fibres + count, sum + count * value, squares + count * value * value};
-  }
+bool is_heavy(Target word) { return level_in(word) > kQuietLevel; }
 
-  // One usual cell stands in for a crowd that is small.
-  double surprise_of(double value) const {
-    Crowd all = *this;
-    all.add(kUsualValue, 1);
-    const double mean = all.sum / all.fibres;
-    const double variance = std::max(0.0, all.squares / all.fibres - mean * mean) + kLeastVariance;
-    const double excess = std::max(0.0, value - mean);
-    return std::max(0.0, excess * excess / (2 * variance) - kFreeSurprise);
+// Those of some words' fibres that are settled, and all.
+std::pair<Crowd, Crowd> crowds_of(std::span<const Target> words) {
+  Crowd settled;
+  Crowd all;
+  for (const Target word : words) {
+    all.add(level_in(word) * kLevelStep, fibres_in(word));
+    if (sightings_in(word) == kSettled) settled.add(level_in(word) * kLevelStep, fibres_in(word));
   }
-};
+  return {settled, all};
+}
+
+bool is_mostly_new(const Crowd& settled, const Crowd& all) {
+  return all.fibres - settled.fibres > kFewFibres && settled.fibres < kFewFibres;
+}
 
 class Judge {
  public:
@@ -131,20 +136,22 @@ class Judge {
     uint32_t births = 0;
     uint32_t settled = 0;
     bool may_stand_out = false;
+    bool has_heavy = false;
     for (const Target word : words) {
       settled += settled_in(word);
       births += births_in(word);
-      may_stand_out |=
-          sightings_in(word) > kBirth || (births_in(word) > 0 && level_in(word) > kQuietLevel);
+      has_heavy |= is_heavy(word);
+      may_stand_out |= sightings_in(word) > kBirth || (births_in(word) > 0 && is_heavy(word));
     }
     may_stand_out &= turn_.judges;
     if (settled >= kLeastRegulars && turn_.learns) note_services(words);
+    if (has_heavy && turn_.learns) note_crowds(words);
     if (births < kLeastBirths && !may_stand_out) return;
     const float expected = observe(anchor_of(kHost, 0, words[0]), births, kHostPrior);
     for_each_group(words, kPortBits, [&](std::span<const Target> of_port) {
       const uint32_t count = births_in(of_port);
       if (count >= kLeastBirths) {
-        const bool is_quiet = std::ranges::none_of(of_port, settled_in);
+        const bool is_quiet = !turn_.is_late && std::ranges::none_of(of_port, settled_in);
         // The host's own rate may have been learnt from just these births.
         const float of_host =
             is_quiet ? std::min(expected, static_cast<float>(births - count)) : expected;
@@ -164,28 +171,36 @@ class Judge {
     });
   }
 
+  // A light crowd judges a fibre much as none does.
+  void note_crowds(std::span<const Target> of_host) {
+    for_each_group(of_host, kPortBits, [&](std::span<const Target> words) {
+      const auto [settled, all] = crowds_of(words);
+      const Crowd& usual = is_mostly_new(settled, all) ? all : settled;
+      if (usual.fibres > 0 && std::ranges::any_of(words, is_heavy))
+        rates_.note_crowd(endpoint_in(words[0]), usual, turn_);
+    });
+  }
+
   // A fibre may come again by chance if its host gets many new ones.
   void judge_fibres(std::span<const Target> words, double births, double births_of_host) {
-    if (words.size() == 1 && sightings_in(words[0]) <= kBirth && level_in(words[0]) <= kQuietLevel)
-      return;
-    Crowd settled;
-    Crowd all;
-    for (const Target word : words) {
-      all.add(level_in(word) * kLevelStep, fibres_in(word));
-      if (sightings_in(word) == kSettled) settled.add(level_in(word) * kLevelStep, fibres_in(word));
-    }
+    if (words.size() == 1 && sightings_in(words[0]) <= kBirth && !is_heavy(words[0])) return;
+    auto [settled, all] = crowds_of(words);
     const double young = all.fibres - settled.fibres - births;
+    if (const Crowd known = turn_.is_late ? rates_.crowd_at(endpoint_in(words[0])) : Crowd();
+        known.fibres > 0) {
+      all = {all.fibres + known.fibres, all.sum + known.sum, all.squares + known.squares};
+      settled = known;
+    }
     const double recurring = settled.fibres + std::max(0.0, young - kFewFibres);
     const double of_repeat = kRepeatSurprise / (1 + recurring) /
                              (1 + (births + births_of_host - kHostPrior) / kRepeatSurprise);
-    const bool is_mostly_new = young + births > kFewFibres && settled.fibres < kFewFibres;
     for_each_group(words, ~kRepeatBits, [&](std::span<const Target> equal) {
       const uint32_t sightings = sightings_in(equal[0]);
       if (sightings == kSettled) return;
       const double value = level_in(equal[0]) * kLevelStep;
       Crowd others = all;
       others.add(value, -1);
-      double of_value = (is_mostly_new ? others : settled).surprise_of(value);
+      double of_value = surprise_among(is_mostly_new(settled, all) ? others : settled, value);
       // Among regular callers, one that is always heavier is news only once.
       if (recurring > 0) of_value /= sightings;
       const double so_far = of_value * sightings + of_repeat * (sightings - 1);
@@ -196,7 +211,7 @@ class Judge {
            .surprise = static_cast<float>(of_value + (sightings > kBirth ? of_repeat : 0)),
            .earlier_surprise = static_cast<float>(of_repeat * (sightings - 1)),
            .is_outlier =
-               others.fibres >= kLeastBirths && others.surprise_of(value) >= kFibreSurprise});
+               others.fibres >= kLeastBirths && surprise_among(others, value) >= kFibreSurprise});
     });
     if (found_.fibres.size() > 4 * Candidates::kMostOfKind) found_.keep_best();
   }

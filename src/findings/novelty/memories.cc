@@ -170,6 +170,22 @@ std::span<Memories::Group> Memories::prepare(const tensor::CellStore& store,
   return groups_;
 }
 
+std::vector<Memories::Group> Memories::with_drafts(std::span<const Group> groups,
+                                                   const tensor::CellStore& store,
+                                                   std::span<const Period> open) {
+  const std::vector<tensor::Labels> labels = store.labels();
+  std::vector<Group> copies(groups.begin(), groups.end());
+  for (Group& group : copies) {
+    const auto [single, recurring] = need_of(group, store, labels, open, open.size());
+    const double least = kLeastSlots / static_cast<double>(groups.size());
+    group.draft = std::make_shared<FibreMemory>(
+        FibreMemory::Size{static_cast<size_t>(least + kGrowingRoom * single),
+                          static_cast<size_t>(least + recurring / 4)},
+        0);
+  }
+  return copies;
+}
+
 size_t Memories::bytes() const {
   size_t sum = 0;
   for (const Group& it : groups_) sum += it.memory ? it.memory->size().bytes() : 0;

@@ -36,7 +36,8 @@ class Memories {
     Range range;  // It has learnt all fibres of the tiles that the worker has had here since.
     std::vector<size_t> tiles;  // Their places in the store.
     std::shared_ptr<FibreMemory> memory;
-    double single_share = 0.5;  // Of the fibres of its last period, those that were new.
+    double single_share = 0.5;           // Of the fibres of its last period, those that were new.
+    std::shared_ptr<FibreMemory> draft;  // If set, it learns the young fibres of open periods.
   };
 
   explicit Memories(uint32_t settling_ticks = kSettlingTicks) : settling_ticks_(settling_ticks) {}
@@ -50,6 +51,11 @@ class Memories {
   // Those that there are, without the tiles that have come since. A new one would know the late
   // rows already.
   std::span<Group> as_they_are(const tensor::CellStore& store);
+
+  // Copies of some groups, each with a draft that has room for these periods.
+  static std::vector<Group> with_drafts(std::span<const Group> groups,
+                                        const tensor::CellStore& store,
+                                        std::span<const Period> open);
 
   size_t bytes() const;
 

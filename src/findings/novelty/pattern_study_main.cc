@@ -126,17 +126,19 @@ class Study {
     for (uint64_t hour = 0, batch = 0; hour < hours; ++hour) {
       // A search comes as the last hour closes, and finds the next a third full.
       const uint64_t end = stream.batches() * (3 * hour + 1) / (3 * hours);
-      store.apply(own_entries(team, std::exchange(batch, end), end, width), hour + 1);
+      const tensor::Cells changes =
+          store.apply(own_entries(team, std::exchange(batch, end), end, width), hour + 1);
       store.compact(SIZE_MAX);
       const Key last{0, generator::kStartSeconds + kHour * (hour - 1)};
       if (hour > 0) store.seal(sealed::written(store, {last, last}), hour + 1);
       if (hour >= kDay) store.drop_before({0, last.low - kHour * (kDay - 2)});
-      search(team, store, detector, hour < kDay ? first_day : later, /*is_hurried=*/true);
+      search(team, store, changes, detector, hour < kDay ? first_day : later, /*is_hurried=*/true);
     }
-    store.apply(own_entries(team, stream.batches() * (3 * hours - 2) / (3 * hours),
-                            stream.batches(), width),
-                hours + 1);
-    search(team, store, detector, hours <= kDay ? first_day : later, /*is_hurried=*/false);
+    const tensor::Cells changes =
+        store.apply(own_entries(team, stream.batches() * (3 * hours - 2) / (3 * hours),
+                                stream.batches(), width),
+                    hours + 1);
+    search(team, store, changes, detector, hours <= kDay ? first_day : later, /*is_hurried=*/false);
     bytes += detector.bytes();
     cells += store.nonzeros();
   }
@@ -162,14 +164,18 @@ class Study {
     return own;
   }
 
-  void search(Team& team, const tensor::CellStore& store, Detector& detector, double& seconds,
-              bool is_hurried) {
+  void search(Team& team, const tensor::CellStore& store, const tensor::Cells& changes,
+              Detector& detector, double& seconds, bool is_hurried) {
+    const tensor::Cells late = changes.filter([&](const tensor::Block& block, size_t i) {
+      return changes.labels(flows::kHour)[block.index[flows::kHour][i]].low <=
+             listed.progress.newest();
+    });
     meeting_.arrive_and_wait();
     const std::clock_t start = std::clock();
     mallctl("thread.peak.reset", nullptr, nullptr, nullptr, 0);
     const size_t kept = detector.bytes();
-    Detector::Result next =
-        detector.search(team, store, listed, {.window_bins = kDay, .is_hurried = is_hurried});
+    Detector::Result next = detector.search(
+        team, store, listed, {.window_bins = kDay, .late = late, .is_hurried = is_hurried});
     uint64_t peak = 0;
     size_t size = sizeof peak;
     mallctl("thread.peak.read", &peak, &size, nullptr, 0);

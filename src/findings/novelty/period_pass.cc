@@ -27,7 +27,8 @@ class PeriodPass::Counter {
   Counter(PeriodPass& pass, size_t parts, int slot)
       : counts(parts), pass_(pass), terms_(pass.terms_), slot_(slot) {}
 
-  void read(size_t tile, FibreMemory& memory) {
+  void read(size_t tile, const Memories::Group& group) {
+    FibreMemory& memory = *group.memory;
     range_ = terms_.store.tiles()[tile].range;
     source_ = {};
     kept_.fibres.clear();
@@ -38,7 +39,9 @@ class PeriodPass::Counter {
                   fibres += some.size();
                   see_all(some, memory, terms_.period.tick, terms_.learns,
                           [&](const Fibre& it, FibreMemory::Past past) {
-                            add(it, terms_.is_late ? late_past(it, past, memory) : past);
+                            if (terms_.is_late) past = late_past(it, past, memory);
+                            if (group.draft) past = open_past(it, past, *group.draft);
+                            add(it, past);
                           });
                 });
     end_source();
@@ -65,6 +68,16 @@ class PeriodPass::Counter {
                               FibreMemory& memory) const {
     if (past.sightings != kBirth) return {kSettled};
     return memory.see(fibre.hash, level_in(fibre.target), terms_.period.tick, /*learns=*/true);
+  }
+
+  // Adds the sightings of the earlier open periods.
+  FibreMemory::Past open_past(const Fibre& fibre, FibreMemory::Past past,
+                              FibreMemory& draft) const {
+    if (past.sightings == kSettled) return past;
+    const FibreMemory::Past open =
+        draft.see(fibre.hash, level_in(fibre.target), terms_.period.tick, /*learns=*/true);
+    const uint32_t sightings = std::min(past.sightings + open.sightings - kBirth, kMostSightings);
+    return {static_cast<uint8_t>(sightings), std::max(past.age, open.age)};
   }
 
   void begin_source(tensor::Index index) {
@@ -185,7 +198,8 @@ PeriodPass::Counted PeriodPass::count(std::span<Memories::Group> groups, size_t 
     Counter& counter = *counters[slot];
     counter.fibres = counter.new_fibres = 0;
     if (terms_.learns) group.memory->advance(terms_.period.tick);
-    for (const size_t tile : group.tiles) counter.read(tile, *group.memory);
+    if (group.draft) group.draft->advance(terms_.period.tick);
+    for (const size_t tile : group.tiles) counter.read(tile, group);
     if (terms_.learns && terms_.period.tick > 0 && counter.fibres > 0) {
       group.single_share += (1.0 * counter.new_fibres / counter.fibres - group.single_share) / 4;
     }

@@ -30,7 +30,7 @@ class PeriodPass {
     // To save memory, only the sources whose hashes are at most this are counted.
     uint64_t last_source = UINT64_MAX;
 
-    // The period has been learnt before. Only fibres that it lacked then count, and are learnt.
+    // The store has only a learnt period's late rows. The new fibres among them are learnt too.
     bool is_late = false;
   };
 

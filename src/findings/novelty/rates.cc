@@ -96,9 +96,21 @@ float Rates::observe(const Anchor& anchor, uint32_t births, float prior, float l
   return expected;
 }
 
+// They take at most half of the room, which the anchors need more.
+void Rates::note_crowd(Target endpoint, Crowd crowd, Turn turn) {
+  if (2 * bytes() < turn.most_bytes || crowds_.contains(endpoint))
+    crowds_[endpoint] = {crowd, turn.tick};
+}
+
+Crowd Rates::crowd_at(Target endpoint) const {
+  const auto found = crowds_.find(endpoint);
+  return found != crowds_.end() ? found->second.first : Crowd();
+}
+
 // Most anchors have had the fewest births once, by chance.
 void Rates::forget_idle(uint32_t tick) {
   constexpr uint32_t kTicksOfChance = 4;
+  absl::erase_if(crowds_, [&](auto& it) { return it.second.second + FibreMemory::kTicks < tick; });
   absl::erase_if(usual_, [&](const auto& entry) {
     const auto& [key, it] = entry;
     if (it.idle_at(tick) <= kTicksOfChance) return false;

@@ -54,7 +54,18 @@ class PortShares {
   int periods_ = 0;
 };
 
-// How many births some anchors usually have in a period.
+// Some of the fibres to one host and port.
+struct Crowd {
+  double fibres = 0;
+  double sum = 0;  // Of their values,
+  double squares = 0;
+
+  void add(double value, double count) {
+    *this = {fibres + count, sum + count * value, squares + count * value * value};
+  }
+};
+
+// How many births some anchors usually have in a period, and how heavy some services' fibres are.
 class Rates {
  public:
   // What a period is taken for.
@@ -63,6 +74,7 @@ class Rates {
     bool judges = true;
     bool learns = true;
     size_t most_bytes = SIZE_MAX;
+    bool is_late = false;  // It has only the late rows.
   };
 
   // Returns what was expected: the anchor's own rate, or `prior` if that is more. Adds a candidate
@@ -75,8 +87,14 @@ class Rates {
     usual_.prefetch(static_cast<uint32_t>(anchor.digest()));
   }
 
+  // Late rows come without the other fibres to their host and port, so those are remembered.
+  void note_crowd(Target endpoint, Crowd crowd, Turn turn);
+  Crowd crowd_at(Target endpoint) const;
+
   void forget_idle(uint32_t tick);
-  size_t bytes() const { return kAnchorBytes * (usual_.size() + 2 * bursts_.size()); }
+  size_t bytes() const {
+    return kAnchorBytes * (usual_.size() + 2 * bursts_.size() + 3 * crowds_.size());
+  }
 
  private:
   static constexpr size_t kAnchorBytes = 16;  // With a table's spare room.
@@ -99,6 +117,7 @@ class Rates {
   // Both go by a part of the digest.
   absl::flat_hash_map<uint32_t, Usual> usual_;
   absl::flat_hash_map<uint32_t, Bursts> bursts_;
+  absl::flat_hash_map<Target, std::pair<Crowd, uint32_t>> crowds_;  // With their ticks.
 };
 
 }  // namespace tidecp::patterns

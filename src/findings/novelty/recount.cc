@@ -1,5 +1,6 @@
 #include "findings/novelty/recount.h"
 
+#include "findings/key_set.h"
 #include "findings/novelty/fibres.h"
 #include "findings/novelty/reduce.h"
 #include "findings/sites.h"
@@ -10,9 +11,21 @@ namespace {
 
 using flows::kDst, flows::kPort, flows::kSrc;
 
+// A wider sweep is not counted again, since its hosts would have to be looked up one by one.
+constexpr size_t kWidestSweep = 1 << 17;
+
+// A sweep of hosts or ports stands for all labels of its span. No source is named by mere nearness.
+bool knows_all_labels(const Block& block) {
+  const auto knows = [&](int mode) {
+    return !block.factors.at(mode).is_sample() ||
+           (mode != kSrc && block.is_sweep(mode) && block.label_count(mode) <= kWidestSweep);
+  };
+  return !block.empty() && knows(kSrc) && knows(kDst) && knows(kPort);
+}
+
 // The cells of some labels, in the periods that start from `first` to `last`.
 struct Box {
-  std::array<std::vector<Key>, kLabelModes> labels;
+  std::array<std::vector<flows::KeyRange>, kLabelModes> labels;  // Ascending.
   uint64_t first = 1;
   uint64_t last = 0;
 
@@ -20,19 +33,25 @@ struct Box {
     if (block.empty()) return {};
     Box box{.first = block.first_seen, .last = block.last_seen()};
     for (int mode = 0; mode < kLabelModes; ++mode) {
-      for (const Loading& it : block.factors.at(mode).loadings)
-        box.labels.at(mode).push_back(it.label);
+      const Factor& factor = block.factors.at(mode);
+      std::vector<Key> keys(factor.loadings.size());
+      std::ranges::transform(factor.loadings, keys.begin(), &Loading::label);
+      box.labels.at(mode) = factor.is_sample() ? std::vector{factor.span} : findings::runs_of(keys);
     }
     return box;
   }
 
   bool operator==(const Box&) const = default;
 
+  std::vector<Key> keys(int mode) const { return findings::keys_of(labels.at(mode), SIZE_MAX); }
   bool has(uint64_t period) const { return first <= period && period <= last; }
+  bool has(int mode, Key label) const {
+    const auto it = std::ranges::lower_bound(labels.at(mode), label, {}, &flows::KeyRange::last);
+    return it != labels.at(mode).end() && it->first <= label;
+  }
   bool has(uint64_t period, const Claimant::Fibre& fibre) const {
-    return has(period) && std::ranges::binary_search(labels[kDst], fibre.host) &&
-           std::ranges::binary_search(labels[kPort], Key{0, fibre.port}) &&
-           std::ranges::binary_search(labels[kSrc], fibre.source);
+    return has(period) && has(kDst, fibre.host) && has(kPort, {0, fibre.port}) &&
+           has(kSrc, fibre.source);
   }
 };
 
@@ -44,18 +63,13 @@ struct Order {
   // Those that may have such cells in a period.
   std::vector<Key> sources_in(uint64_t period) const {
     if (!box.has(period)) return {};
-    const bool has_other_targets =
-        box.labels[kDst] != but.labels[kDst] || box.labels[kPort] != but.labels[kPort];
-    if (has_other_targets || !but.has(period)) return box.labels[kSrc];
-    std::vector<Key> sources;
-    std::ranges::set_difference(box.labels[kSrc], but.labels[kSrc], std::back_inserter(sources));
+    std::vector<Key> sources = box.keys(kSrc);
+    if (but.has(period) && box.labels[kDst] == but.labels[kDst] &&
+        box.labels[kPort] == but.labels[kPort])
+      std::erase_if(sources, [&](Key it) { return but.has(kSrc, it); });
     return sources;
   }
 };
-
-bool knows_all_labels(const Block& block) {
-  return !block.empty() && std::ranges::none_of(block.factors, &Factor::is_sample);
-}
 
 // The listed block, if its cells are still as they were counted. It also has to do once its first
 // period has expired.
@@ -64,7 +78,7 @@ const Block* counted_part(const Pattern& pattern, const Patterns& listed, const 
       std::ranges::lower_bound(listed, pattern.id, {}, [](auto& it) { return it->id; });
   if (old == listed.end() || (*old)->id != pattern.id) return nullptr;
   const Block& before = (*old)->closed;
-  if (before.empty() || before.first_seen != pattern.closed.first_seen) return nullptr;
+  if (!knows_all_labels(before) || before.first_seen != pattern.closed.first_seen) return nullptr;
   if (before.first_seen < stored.periods.front()) return &before;
   const auto late = stored.changed.lower_bound(before.first_seen);
   return late != stored.changed.end() && *late <= before.last_seen() ? nullptr : &before;
@@ -85,7 +99,7 @@ Claims count_period(const tensor::CellStore& store, std::span<const tensor::Labe
   tensor::LabelSet hosts(labels[kDst].size());
   for (const Order& it : orders) {
     if (!it.box.has(start)) continue;
-    for (const tensor::Index host : store.indexes_of(kDst, it.box.labels[kDst])) {
+    for (const tensor::Index host : store.indexes_of(kDst, it.box.keys(kDst))) {
       if (host < labels[kDst].size()) hosts.insert(host);
     }
   }
@@ -116,7 +130,7 @@ Block with_figures(const Block& block, Block counted) {
     activity.surprise = judged != block.periods.end() ? judged->second.surprise : 0;
   }
   counted.anchors = block.anchors;
-  counted.fibres = block.fibres;
+  counted.fibres = std::max(block.fibres, counted.periods.size() == 1 ? counted.cells : 0);
   return counted;
 }
 

@@ -13,10 +13,7 @@ using flows::kDst, flows::kPort, flows::kSrc;
 bool names_any(const Block& block, int mode, const Networks& labels) {
   const Factor& factor = block.factors.at(mode);
   if (!labels.meets(factor.span)) return false;
-  const auto [first, last] = factor.span;
-  const bool is_sweep = factor.is_sample() && first.high == last.high &&
-                        (last.low - first.low) / 2 < block.label_count(mode);
-  return is_sweep ||
+  return block.is_sweep(mode) ||
          std::ranges::any_of(factor.loadings, [&](auto& it) { return labels.contains(it.label); });
 }
 

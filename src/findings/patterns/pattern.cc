@@ -20,6 +20,12 @@ uint64_t Block::label_count(int mode) const {
   return std::max<uint64_t>(count, factor.loadings.size() + 1);
 }
 
+bool Block::is_sweep(int mode) const {
+  const auto [first, last] = factors.at(mode).span;
+  return factors.at(mode).is_sample() && first.high == last.high &&
+         (last.low - first.low) / 2 < label_count(mode);
+}
+
 void Block::add(const Block& other) {
   for (int mode = 0; mode < kLabelModes; ++mode) factors.at(mode).add(other.factors.at(mode));
   for (const auto& [start, activity] : other.periods) {

@@ -71,6 +71,7 @@ struct Block {
   uint64_t last_seen() const { return periods.rbegin()->first; }
   bool has_burst() const { return anchors.begin()->first.kind != Anchor::Kind::kFibre; }
   uint64_t label_count(int mode) const;
+  bool is_sweep(int mode) const;  // It has only a sample, of labels that fill half of their span.
 
   void add(const Block& other);
 

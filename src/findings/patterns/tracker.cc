@@ -64,7 +64,7 @@ void Tracker::forget_from(uint64_t start) {
 std::vector<std::pair<Anchor, Burst>> Tracker::bursts(uint64_t start) const {
   std::vector<std::pair<Anchor, Burst>> found;
   for (const Tracked& it : tracked_) {
-    for (const auto& [anchor, burst] : it.pattern.closed.anchors) {
+    for (const auto& [anchor, burst] : it.whole.anchors) {
       if (anchor.kind != Anchor::Kind::kFibre && burst.first < start &&
           burst.last + kDayPeriods * period_seconds_ > start) {
         found.emplace_back(anchor, burst);

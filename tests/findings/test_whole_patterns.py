@@ -1,4 +1,4 @@
-"""Patterns that leave out stored cells. The controls differ from the known issues in one number each."""
+"""Patterns leave out no stored cells, whether those came late or the pattern is wide."""
 
 import pytest
 
@@ -8,26 +8,18 @@ from support.api import latest, put
 from support.patterns import SCANNER, VICTIM, patterns, row, usual
 from support.trial import StartCluster
 
-KNOWN = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
-
-
-def require(holds: bool, what: object) -> None:
-    """Unlike an assertion, this cannot pass for the known issue."""
-    if not holds:
-        raise RuntimeError(what)
-
 
 def search(cluster: Cluster, seq: int, rows: str, hour: int) -> None:
     """Sends `rows` with a scan in `hour`, whose pattern shows that a search has read the batch."""
     marker = f"198.51.100.{seq + 1}"
     scan = "".join(row(marker, f"10.9.{seq}.1", 1000 * (seq + 1) + port, hour) for port in range(100))
     reply = put(cluster, f"p/{seq}", rows + scan)
-    require(reply.status == 200, reply.text)
+    assert reply.status == 200, reply.text
     latest(cluster)
     eventually("the search", lambda: patterns(cluster, f"host={marker}"))
 
 
-@pytest.mark.parametrize(("window", "late_hour"), [(75, 20), (48, 45), pytest.param(48, 20, marks=KNOWN)])
+@pytest.mark.parametrize(("window", "late_hour"), [(75, 20), (48, 45), (48, 20)])
 def test_a_late_scan_within_the_window_makes_a_pattern(
     start_cluster: StartCluster, window: int, late_hour: int
 ) -> None:
@@ -40,7 +32,7 @@ def test_a_late_scan_within_the_window_makes_a_pattern(
     assert [it["counts"]["flows"] for it in patterns(cluster, f"host={SCANNER}")] == [200]
 
 
-@pytest.mark.parametrize("hosts", [250, pytest.param(300, marks=KNOWN)])
+@pytest.mark.parametrize("hosts", [250, 300])
 def test_a_pattern_counts_all_cells_of_its_labels_and_hours(start_cluster: StartCluster, hosts: int) -> None:
     """A sweep of two ports includes 20 fibres that its source has in every hour, so they do not stand out."""
     cluster = start_cluster(1)
@@ -50,5 +42,5 @@ def test_a_pattern_counts_all_cells_of_its_labels_and_hours(start_cluster: Start
     search(cluster, 0, usual(range(8)) + sweep, 7)
     search(cluster, 1, "", 7)  # A search that is in a hurry leaves the counting to the next.
     (counts,) = (it["counts"] for it in patterns(cluster, f"host={SCANNER}"))
-    require((counts["hour"], counts["port"], counts["dst"]) == (1, 2, pytest.approx(hosts, rel=0.15)), counts)
+    assert (counts["hour"], counts["port"], counts["dst"]) == (1, 2, pytest.approx(hosts, rel=0.15)), counts
     assert (counts["cells"], counts["flows"]) == (2 * hosts, 2 * hosts)

@@ -1,0 +1,43 @@
+# A search for patterns reads a cell once
+
+## The problem
+
+In `bench --nodes 3 --window 80M --rate 700k` on four cores, patterns took 346 of an entry's 4,375 ns. One pass over each closed hour would be about 125.
+
+We had blamed the recount, which was said to decode a window in each search. It was 12 ns. The rest was reading cells twice:
+
+- A search read every hour that had a late row, which with 1% of late rows is every hour. The one such search of that run took 11.5 s, and the six others 3 to 7 s each.
+- A fast feed's search read the open hour, and the next search read it again to close it.
+
+## Late rows in a short window
+
+| Option | Outcome |
+|---|---|
+| Read only the sources that late rows name | Not built. Rows come from busy sources, so a few of them name most cells |
+| Judge the late rows alone | A heavy late fibre would stand out at a service whose callers are all heavy |
+| Also read the hour's cells to the hosts of heavy late fibres | Not built. Those are the popular hosts |
+| **Judge the late rows alone, and remember how heavy each service's fibres are** | Built. Only hosts and ports with a heavy fibre are remembered, within the memory for rates |
+
+A worker keeps the runs of its rounds that touch a closed hour, and the search puts them in a small store with the same tiles. With over two million pieces it drops them, and reads those hours whole as before.
+
+The rows themselves say what is late, so a forgotten fibre can no longer pass for a late one. That removed the check for it, and the limit of 26 hours, which was [a wrong answer](bugs/late_rows_of_a_short_window.md).
+
+## The open hour
+
+A search that a fast feed has started, and that closes an hour, leaves the open hour to the next. That one comes within a minute. It still reads the open hour if a listed pattern reaches into it.
+
+## Measurements
+
+`pattern_study 20000000 48 1 SEED`, old and new side by side. It searches after every hour. The old build judged late rows only in its last search.
+
+| Seeds 1 and 2 | Before | After |
+|---|---|---|
+| ns an entry on the first day | 304, 288 | 244, 243 |
+| On the second, with a full window | 458, 443 | 263, 274 |
+| Attacks in the first 20 and 1,000, of 84 | 14 and 82, 17 and 83 | The same |
+| Bytes kept for each cell | 1.77, 1.74 | 1.80, 1.77 |
+
+## In a load
+
+The rests of full surveys went by the latest version's size, which during a first load is that of its first batch. They now go by the stored cells, and so do searches. At 625M cells a worker that is 21 minutes and not 15.
+A survey that has run for a minute used to be hurried, even beside the refresh that a version waits for. Then it now keeps to spare time for 15 minutes. Nor does a full survey begin during an expiry, which would outdate it: that run made two in a row at its end.
