@@ -164,11 +164,13 @@ class Checker {
 
     const PerMode grams = unflattened(summary_.grams, summary_.ids.size());
     plan.fineness = fineness_for(grams, fit(summary_), summary_.energy);
-    plan.size = plan.probe_size = core_size(settings_, plan.fineness, policy_.labels);
+    plan.size = plan.probe_size =
+        core_size(settings_, plan.fineness, summary_.energy, policy_.labels);
     const double changed = summary_.accounts.now.changed - watch_.figures.looked.changed;
     const double share =
         std::min(std::max(plan.of_open_bins ? open_share : 0, changed / summary_.energy), 1.0);
     plan.probe_size.work *= std::max(share, policy_.least_probed);
+    plan.probe_size.most_work = 0;
     plan.probe_size.mode_labels *= std::max(share, policy_.least_probed);
     return plan;
   }

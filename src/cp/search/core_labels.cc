@@ -20,14 +20,19 @@ constexpr double kMostMissed = 0.5;
 // No core is finer, which bounds the memory for a model of mere noise. Such a core is coarse.
 constexpr double kMostFineness = 64'000;
 
+// A core grows to avoid being coarse, which costs sweeps of all cells. It aims at this share of the
+// coarse grain, and pays only while the tensor is so many times larger.
+constexpr double kWantedGrain = 0.8;
+constexpr double kLeastShrinking = 10;
+
 // The team's cells from which the size of a large core is foreseen.
 constexpr double kForeseenFrom = 20'000;
 
-// A core of a huge tensor is too few of those cells, so it is thinned again while it is this many
-// times too large.
-constexpr double kTooLarge = 1.3;
+// A core of a huge tensor is too few of those cells. What is left out cannot come back, so it is
+// first drawn too large, by so many standard errors, and then thinned again.
+constexpr double kSpareErrors = 2;
 constexpr int kMostThinnings = 4;
-constexpr double kSurelyForeseen = 100;  // That cannot happen unless it is so many times smaller.
+constexpr double kSurelyForeseen = 100;  // Unless the tensor is over so many times the core.
 
 // The first labels of a race, and the time of the next.
 struct Race {
@@ -113,13 +118,15 @@ double fineness_for(const PerMode& grams, double fit, double energy) {
   return bar > 0 ? energy / bar : HUGE_VAL;
 }
 
-CoreSize core_size(const Settings& settings, double fineness, double least_labels) {
+CoreSize core_size(const Settings& settings, double fineness, double energy, double least_labels) {
   const CorePolicy& policy = settings.search->core;
+  const double wanted_grain = kWantedGrain * energy / fineness / resolution(1);
   fineness = std::min(fineness, kMostFineness);
   const double finer = std::clamp(fineness / policy.usual_fineness, 1.0, policy.most_finer);
   const double fitting = std::max(settings.search_bytes / policy.bytes, policy.least_work);
   return {std::min(finer * policy.work, fitting), policy.work_of_a_label(settings.rank),
-          static_cast<size_t>(std::max(policy.labels_for_fineness * fineness, least_labels))};
+          static_cast<size_t>(std::max(policy.labels_for_fineness * fineness, least_labels)),
+          std::min(policy.most_finer * policy.work, fitting), wanted_grain};
 }
 
 CoreLabels CoreLabels::draw(Team& team, const tensor::Cells& all, const Slices& slices,
@@ -170,13 +177,15 @@ CoreLabels CoreLabels::draw(Team& team, const tensor::Cells& all, const Slices& 
   for (size_t i = 0; i < places.size(); ++i) *places[i] = sums[i];
 
   double pieces = sums.back();
-  if (!drawn.fits(pieces, size)) drawn.thin(team, cells, first_bin, pieces, size);
+  size.most_work = std::min(size.most_work, pieces / kLeastShrinking);
+  const auto is_rough = [&] { return pieces > kSurelyForeseen * size.work; };
+  if (!drawn.fits(pieces, size)) drawn.thin(team, cells, first_bin, pieces, size, is_rough());
   kept = drawn.kept(cells, first_bin, candidates);
-  for (int done = 1; done < kMostThinnings && pieces > kSurelyForeseen * size.work; ++done) {
+  for (int done = 1; done < kMostThinnings && is_rough(); ++done) {
     pieces = kept.pieces();
     team.sum({&pieces, 1});
-    if (pieces <= kTooLarge * size.work) break;
-    drawn.thin(team, kept, first_bin, pieces, size);
+    if (drawn.fits(pieces, size)) break;
+    drawn.thin(team, kept, first_bin, pieces, size, is_rough());
     kept = drawn.kept(kept, first_bin, kept.named());
   }
   return drawn;
@@ -190,7 +199,7 @@ bool CoreLabels::fits(double pieces, CoreSize size) const {
 
 // Lowers the rate until the labels and those of the team's `pieces` among them have this size.
 void CoreLabels::thin(Team& team, const tensor::Cells& cells, Key first_bin, double pieces,
-                      CoreSize size) {
+                      CoreSize size, bool is_rough) {
   const auto step =
       static_cast<size_t>(pieces / std::clamp(size.work / 50, kForeseenFrom / 10, kForeseenFrom)) |
       1;
@@ -217,10 +226,14 @@ void CoreLabels::thin(Team& team, const tensor::Cells& cells, Key first_bin, dou
   }
   std::erase_if(work, [](const auto& it) { return std::isnan(it.first); });
   std::ranges::sort(work);
-  double left = size.work;
-  const auto first_out =
-      std::ranges::find_if(work, [&](const auto& it) { return (left -= it.second) < 0; });
-  rate_ = team.agree(first_out == work.end() ? rate_ : std::min(rate_, first_out->first));
+  const auto rate_for = [&](double left) {
+    if (is_rough) left += kSpareErrors * (std::sqrt(left * step) + step);
+    const auto first_out =
+        std::ranges::find_if(work, [&](const auto& it) { return (left -= it.second) < 0; });
+    return first_out == work.end() ? rate_ : std::min(rate_, first_out->first);
+  };
+  const bool may_grow = rate_for(size.most_work) * size.wanted_grain >= 1;
+  rate_ = team.agree(std::max(rate_for(size.work), may_grow ? 1 / size.wanted_grain : 0));
   for (Mode& mode : modes_)
     absl::erase_if(mode.labels, [&](const auto& it) { return !(it.second.least_rate() < rate_); });
 }

@@ -20,6 +20,9 @@ struct CoreSize {
   double work;  // In cells, with the rows of each label counted as `label_work` more.
   double label_work;
   size_t mode_labels;  // In any one mode.
+  // A core of a far larger tensor grows up to `most_work`, if it then has the `wanted_grain`.
+  double most_work = 0;
+  double wanted_grain = 0;
 
   double work_of(double cells, double labels) const { return cells + label_work * labels; }
 };
@@ -37,7 +40,7 @@ inline bool is_coarse(double grain, double fineness, double energy) {
 }
 
 // The size that shows those patterns, with at least `least_labels` in a mode, if the memory allows.
-CoreSize core_size(const Settings& settings, double fineness, double least_labels);
+CoreSize core_size(const Settings& settings, double fineness, double energy, double least_labels);
 
 // It is the same on every member. Every time bin of the slices is kept.
 class CoreLabels {
@@ -69,7 +72,8 @@ class CoreLabels {
   };
 
   bool fits(double pieces, CoreSize size) const;
-  void thin(Team& team, const tensor::Cells& cells, Key first_bin, double pieces, CoreSize size);
+  void thin(Team& team, const tensor::Cells& cells, Key first_bin, double pieces, CoreSize size,
+            bool is_rough);
   tensor::Cells kept(const tensor::Cells& cells, Key first_bin,
                      std::span<const std::vector<tensor::Index>> candidates) const;
 

@@ -80,5 +80,39 @@ TEST_P(CoreTensorTest, AHugeCountCrowdsNoPatternOut) {
   });
 }
 
+// One block with a few holes, in which both ends are light.
+tensor::Cells square(uint64_t side) {
+  tensor::Entries entries(4);
+  for (uint64_t i = 0; i < side * side; ++i) {
+    if (mix(i) % 32 > 0) entries.append({key(i / side), key(i % side), key(0), key(0)}, 1);
+  }
+  return tensor::Cells::of(entries, tensor::Values::kBinary);
+}
+
+// Each cell of the sample from which the size is foreseen stands for more than the whole core.
+TEST(CoreOfAHugeTensor, HasItsSizeForEverySeed) {
+  const tensor::Cells cells = square(1500);
+  SoloTeam team;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    const CoreTensor core(team, 4, cells, {.work = 1000, .mode_labels = 3000}, seed);
+    EXPECT_NEAR(core.cells().pieces(), 1000, 200) << seed;
+  }
+}
+
+// With n hosts at each end, the grain is 1 / n of the energy.
+TEST(CoreOfAHugeTensor, GrowsOnlyIfThatGivesTheWantedGrain) {
+  const tensor::Cells cells = square(1500);
+  SoloTeam team;
+  for (const auto [hosts, expected] : {std::pair(50, 100), {140, 140}, {300, 100}}) {
+    const CoreTensor core(team, 4, cells,
+                          {.work = 10'000,
+                           .mode_labels = 3000,
+                           .most_work = 30'000,
+                           .wanted_grain = cells.energy() / hosts},
+                          1);
+    EXPECT_NEAR(cells.energy() / core.grain() / expected, 1, 0.15) << hosts;
+  }
+}
+
 }  // namespace
 }  // namespace tidecp::cp

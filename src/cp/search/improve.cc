@@ -46,6 +46,8 @@ struct Verdict {
   bool is_worth_lifting = false;
   Searched searched;
   Improved left_out;
+  bool has_reserves = false;   // They are lifted too, and all cells choose among them.
+  bool is_conclusive = false;  // They are all that a false lead could have displaced.
 };
 
 class Improver {
@@ -71,7 +73,7 @@ class Improver {
 
   // The usual core, or a larger one if light patterns matter to the fit.
   CoreSize core_size() const {
-    return cp::core_size(als_.settings(), fineness(), policy_.labels_of_a_search);
+    return cp::core_size(als_.settings(), fineness(), als_.energy(), policy_.labels_of_a_search);
   }
 
   bool is_own_core() const {
@@ -116,7 +118,9 @@ class Improver {
       }
       verdict = team_.agree(verdict);
       if (verdict.left_out.unlisted) unlisted = verdict.left_out.unlisted;
-      const double gain = verdict.is_worth_lifting ? lift(core, base, found, verdict, gained) : 0;
+      const double gain = !verdict.is_worth_lifting ? 0
+                          : verdict.has_reserves ? lift_reserves(core, base, found, verdict, gained)
+                                                 : lift(core, base, found, verdict, gained);
       uncollected = verdict.lead - gain;
       if (team_.is_root()) {
         spdlog::debug(
@@ -131,10 +135,9 @@ class Improver {
       // A gain that was doubted has bought no random starts, unless something else has.
       const bool is_confirmed = effort.doubts_gains && !verdict.searched.was_upset &&
                                 gain > upsetting.large_gain * allowance();
-      const double error = !effort.doubts_gains ? std::abs(verdict.lead - gain)
-                           : is_confirmed       ? gain
-                                                : 0;
-      const double at_stake = std::max(sudden, round == 0 ? error : gain);
+      const bool is_surprise = !effort.doubts_gains && !verdict.is_conclusive;
+      const double error = is_confirmed ? gain : is_surprise ? std::abs(verdict.lead - gain) : 0;
+      const double at_stake = std::max(sudden, round == 0 || verdict.is_conclusive ? error : gain);
       const bool goes_on = at_stake > policy_.worth_another * allowance() ||
                            core_size().mode_labels > policy_.much_finer * size.mode_labels;
       if (!team_.agree(grain > 0 && goes_on)) break;
@@ -143,19 +146,24 @@ class Improver {
     }
     Improved found = std::move(verdict.left_out);
     found.unlisted = unlisted;
-    const bool has_misled = grain > 0 && uncollected > policy_.worth_another * allowance();
+    const bool has_misled =
+        grain > 0 && !verdict.is_conclusive && uncollected > policy_.worth_another * allowance();
     if (team_.agree(has_misled || is_coarse(grain))) {
       // A false lead may have displaced any real find of the core's own search.
       const int parties = is_load || uncollected > allowance() ? upsetting.scouts.if_upset : 1;
       OpenContests contests = hold_open_contests(als_, model_, team_.agree(parties), ++seed_);
-      gained = contests.last_sweep.value_or(gained);
-      found.rivals = std::move(contests.rivals);
-      const double weakest = prices(model_.grams).front();
-      for (double& rival : found.rivals) rival = std::min(rival, weakest);
+      note(std::move(contests), found, gained);
     }
     follow_up(gained, uncollected);
     found.was_coarse = is_coarse(grain);
     return found;
+  }
+
+  void note(OpenContests contests, Improved& found, double& gained) const {
+    gained = contests.last_sweep.value_or(gained);
+    found.rivals = std::move(contests.rivals);
+    const double weakest = prices(model_.grams).front();
+    for (double& rival : found.rivals) rival = std::min(rival, weakest);
   }
 
   // It lets a search end soon once its team is abandoned.
@@ -176,10 +184,28 @@ class Improver {
                                   (kClearLead - 1) * search.weakest() + core.grain());
     Verdict verdict{.searched = run_plan(search, effort, seed_, [this] { show_life(); }),
                     .left_out = left_out(search)};
-    found = std::move(search.best());
-    verdict.lead = als.cost(base) - als.cost(found);
+    verdict.lead = als.cost(base) - als.cost(search.best());
     verdict.is_worth_lifting = verdict.searched.is_preferred || verdict.lead > least;
+    if (verdict.is_worth_lifting && !verdict.searched.is_preferred)
+      add_reserves(core, base, search, verdict);
+    found = std::move(search.best());
     return verdict;
+  }
+
+  // A core that shows all patterns which matter may still be too noisy to rank them. Chance seldom
+  // leaves such a pattern under half of its energy, and hardly ever under a quarter.
+  void add_reserves(const Lift& core, const Factors& base, Search& search, Verdict& verdict) const {
+    const Factors& best = search.best();
+    const double matters =
+        als_.energy() / fineness_for(best.grams, core.als().fit(best), als_.energy());
+    if (resolution(core.grain()) > matters ||
+        search.sampling_error() < policy_.worth_lifting * search.allowance())
+      return;
+    auto [wide, is_complete] =
+        search.with_reserves(base, matters / 4, affordable_scouts(als_, model_));
+    verdict.has_reserves = wide.width() > base.width();
+    verdict.is_conclusive = verdict.has_reserves && is_complete;
+    search.best() = std::move(wide);
   }
 
   // At first the sources are solved against only the core's labels, so a whole sweep follows. It
@@ -200,6 +226,17 @@ class Improver {
     model_ = std::move(challenger);
     gained = last;
     return gain;
+  }
+
+  // The same for a model with reserves, which is narrowed once all cells have weighed its columns.
+  double lift_reserves(const Lift& core, const Factors& base, const Factors& found,
+                       Verdict& verdict, double& gained) {
+    const double before = als_.cost(model_);
+    model_.rows.copies.clear();
+    Factors wide = core.lifted(model_, base, found);
+    als_.solve_every_host(wide);
+    note(hold_open_contest(als_, model_, std::move(wide)), verdict.left_out, gained);
+    return before - als_.cost(model_);
   }
 
   // One sweep leaves a much changed model unsettled. One that creeps has settled on the core, so it

@@ -3,7 +3,8 @@
 // The search of a tensor of any size, spread over any team. The root searches a core of it. What
 // leads there is *lifted*: sweeps over all cells give every label its row, and the exact fit. A
 // core that is coarse, or whose lead the lift has not collected, cannot end the search. Open
-// contests (open_contest.h) then do.
+// contests (open_contest.h) then do. That is spared if the lift has also weighed every pattern that
+// a false lead could have displaced.
 
 #include "cp/search/plan.h"
 

@@ -73,6 +73,36 @@ TEST(Improve, SearchesACoreThatFitsTheMemory) {
   }
 }
 
+// Each is a square block with hosts of its own, and a little weaker than the last.
+tensor::Entries communities(uint64_t count) {
+  tensor::Entries flows(4);
+  for (uint64_t number = 0; number < count; ++number) {
+    const auto side = static_cast<uint64_t>(200 * std::pow(0.97, number));
+    for (uint64_t i = 0; i < side * side; ++i)
+      flows.append({key(1000 * number + i % side), key(1000 * number + i / side), key(0), key(0)},
+                   1);
+  }
+  return flows;
+}
+
+// The core keeps about ten hosts at each end of a community, and so ranks them wrongly.
+TEST(Improve, AllCellsRankThePatternsOfANoisyCoreInOneLift) {
+  constexpr int kRank = 16;
+  const SearchPolicy search{.core = {.work = 25'000, .most_finer = 1}};
+  const tensor::Entries flows = communities(40);
+  const double best = fit(flows.size() - communities(kRank).size(), flows.size());
+  size_t lifts = 0;
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    Alone it(flows, tensor::Values::kBinary, {.rank = kRank, .search = &search});
+    const auto lines = logged("", [&] { improve(it.als, it.model, {.growth = 1}, seed); });
+    lifts += std::ranges::count_if(lines, [](const std::string& line) {
+      return line.starts_with("a core of") || line.starts_with("scouts on all cells");
+    });
+    EXPECT_GT(it.als.fit(it.model), 0.995 * best) << seed;
+  }
+  EXPECT_LE(lifts, 6 * 3);  // A core with reserves logs both lines.
+}
+
 TEST(Improve, FewerScoutsGoOutTogetherIfTheirRowsDoNotFitTheMemory) {
   const SearchPolicy search{.core = {.work = 1000, .most_finer = 1}};
   for (const auto [bytes, fewest, most] : {std::tuple(1e9, 17, 32), {1e3, 1, 16}}) {

@@ -42,23 +42,19 @@ class Contests {
   OpenContests run(int idle_parties) {
     // Narrow parties make up for their width by their number.
     for (size_t idle = 0; idle < idle_parties * full_party_;) {
-      const size_t scouts = team_.agree(affordable_scouts());
+      const size_t scouts = team_.agree(affordable_scouts(als_, model_));
       idle = hold(Party(scouts)) ? 0 : idle + scouts;
     }
     return std::move(result_);
   }
 
+  OpenContests run_one(Factors wide) {
+    judge(std::move(wide));
+    return std::move(result_);
+  }
+
  private:
   double allowance() const { return cp::allowance(als_.fit(model_), als_.energy()); }
-
-  // The model, the widened one and the challenger are held at once, each with its copies.
-  size_t affordable_scouts() const {
-    double rows = 1;
-    for (const tensor::Matrix& own : model_.rows.own) rows += own.rows();
-    const double columns =
-        als_.settings().search_bytes / (rows * sizeof(float) * (team_.size() > 1 ? 2 : 1));
-    return std::clamp<double>(columns - 3.0 * rank_, tensor::Matrix::kPadding, full_party_);
-  }
 
   // What a refit would gain if it had as many patterns of this energy as it liked.
   double at_stake(double pattern) const {
@@ -73,14 +69,20 @@ class Contests {
     const std::vector<Seed> seeds = draw(party.seeds);
     if (seeds.empty()) return false;
     model_.rows.copies.clear();
-    Factors wide = widened(seeds, party.broad);
+    return judge(widened(seeds, party.broad));
+  }
+
+  bool judge(Factors wide) {
+    const size_t scouts = wide.width() - rank_;
+    wide.faint = {};
+    wide.rows.copies.clear();
     const Pruning pruning = team_.agree(team_.is_root() ? prune_of(wide) : Pruning());
     result_.rivals = pruning.rivals;
     const double gain = pruning.mix.empty() ? 0 : challenge(std::move(wide), pruning);
     if (gain == 0) layout_.share(model_.rows);
     if (team_.is_root()) {
       spdlog::debug("scouts on all cells: {} gained {:.2f} of the allowance, for a fit of {:.5f}",
-                    seeds.size() + party.broad, gain / allowance(), als_.fit(model_));
+                    scouts, gain / allowance(), als_.fit(model_));
     }
     return team_.agree(gain > 0 && std::max(gain, at_stake(pruning.best_scout)) >
                                        policy_.worth_lifting * allowance());
@@ -125,8 +127,6 @@ class Contests {
     als_.solve_every_host(wide);
     wide.faint = {};
     als_.sweep_every_label(wide);
-    wide.faint = {};
-    wide.rows.copies.clear();
     return wide;
   }
 
@@ -206,6 +206,20 @@ class Contests {
 
 OpenContests hold_open_contests(const Als& als, Factors& model, int idle_parties, uint64_t seed) {
   return Contests(als, model, seed).run(idle_parties);
+}
+
+OpenContests hold_open_contest(const Als& als, Factors& model, Factors wide) {
+  return Contests(als, model, /*seed=*/0).run_one(std::move(wide));
+}
+
+// The model, the widened one and the challenger are held at once, each with its copies.
+size_t affordable_scouts(const Als& als, const Factors& model) {
+  double rows = 1;
+  for (const tensor::Matrix& own : model.rows.own) rows += own.rows();
+  const double columns = als.settings().search_bytes /
+                         (rows * sizeof(float) * (als.layout().team().size() > 1 ? 2 : 1));
+  return std::clamp<double>(columns - 3.0 * model.width(), tensor::Matrix::kPadding,
+                            search_scouts(model.width(), als.values()));
 }
 
 }  // namespace tidecp::cp

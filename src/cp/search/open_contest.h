@@ -17,4 +17,10 @@ struct OpenContests {
 // before and afterwards. Collective.
 OpenContests hold_open_contests(const Als& als, Factors& model, int idle_parties, uint64_t seed);
 
+// One contest with a wider model that a core has led to, in which every host has been solved.
+OpenContests hold_open_contest(const Als& als, Factors& model, Factors wide);
+
+// How many further columns this member's memory allows. Local.
+size_t affordable_scouts(const Als& als, const Factors& model);
+
 }  // namespace tidecp::cp

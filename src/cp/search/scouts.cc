@@ -22,22 +22,9 @@ constexpr double kBroadLead = 1.5;
 // Else one host's beacon would count for as many as its labels' weights, and displace real
 // components. Each column loses its variance over its mean: the extra weight of a typical label.
 void discount_luck(const Weights& weights, Scouts& scouts) {
-  const Eigen::Index count = scouts.grams[0].cols();
-  Small variances = Small::Zero(count, weights.size());
-  for (size_t mode = 0; mode < weights.size(); ++mode) {
-    const Matrix& rows = scouts.rows.own[mode];
-    for (size_t i = 0; i < rows.rows(); ++i) {
-      const double weight = weights[mode][i];
-      if (weight <= 1) continue;
-      const auto row = Eigen::ArrayXf::Map(rows.row(i).data(), count).cast<double>();
-      variances.col(mode).array() += (1 - 1 / weight) * row.square().square();
-    }
-  }
-  for (size_t mode = 0; mode < weights.size(); ++mode) {
-    const Small& gram = scouts.grams[mode];
-    const Eigen::ArrayXd luck = variances.col(mode).array() * inverse_norms(gram).array().pow(4);
-    scouts.scale(mode, (1 - luck).max(0).sqrt());
-  }
+  const Small luck = sampling_variances(weights, scouts.rows, scouts.grams);
+  for (size_t mode = 0; mode < weights.size(); ++mode)
+    scouts.scale(mode, (1 - luck.col(mode).array()).max(0).sqrt());
 }
 
 std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy, size_t broad) {
@@ -61,6 +48,21 @@ std::vector<Scouts::Find> distinct(const PerMode& grams, double least_energy, si
 }
 
 }  // namespace
+
+Small sampling_variances(const Weights& weights, const Shards& rows, const PerMode& grams) {
+  const Eigen::Index count = grams[0].cols();
+  Small variances = Small::Zero(count, weights.size());
+  for (size_t mode = 0; mode < weights.size(); ++mode) {
+    for (size_t i = 0; i < rows.own[mode].rows(); ++i) {
+      const double weight = weights[mode][i];
+      if (weight <= 1) continue;
+      const auto row = Eigen::ArrayXf::Map(rows.own[mode].row(i).data(), count).cast<double>();
+      variances.col(mode).array() += (1 - 1 / weight) * row.square().square();
+    }
+    variances.col(mode).array() *= inverse_norms(grams[mode]).array().pow(4);
+  }
+  return variances;
+}
 
 std::vector<double> Scouts::energies() const {
   std::vector<double> energies(finds.size());

@@ -29,6 +29,10 @@ struct Scouts {
   PerMode choice(size_t count) const;
 };
 
+// For each component and mode of a core, the relative variance of the column's squared norm that
+// comes of sampling that mode's labels.
+Small sampling_variances(const Weights& weights, const Shards& rows, const PerMode& grams);
+
 // What a find lacks to take the place of a component. A scout may leave it a tenth too weak.
 inline double gap(double find, double component) { return std::max(component - 1.1 * find, 0.0); }
 

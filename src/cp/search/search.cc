@@ -38,6 +38,7 @@ constexpr double kStandstill = 1e-5;
 constexpr size_t kFindsForDrafts = 16;  // Of one party.
 
 constexpr int kMostContests = 60;
+constexpr int kPartiesForReserves = 8;
 
 Shards columns(const Shards& rows, const std::vector<size_t>& chosen) {
   const Small all = Small::Identity(rows.own[0].cols(), rows.own[0].cols());
@@ -89,13 +90,12 @@ Factors Search::joined(const Shards& base, const Shards& others) const {
   return wide;
 }
 
-Factors Search::narrowed(Factors wide) const {
-  return als_.factors(
-      feasible(als_, times(wide.rows, prune(wide.grams, best_.width(), kNegligibleShare))));
+Factors Search::narrowed(Factors wide, int width) const {
+  return als_.factors(feasible(als_, times(wide.rows, prune(wide.grams, width, kNegligibleShare))));
 }
 
 double Search::contest(Factors wide, int most_sweeps, double least_gain) {
-  return judge(narrowed(std::move(wide)), most_sweeps, least_gain);
+  return judge(narrowed(std::move(wide), best_.width()), most_sweeps, least_gain);
 }
 
 double Search::judge(Factors challenger, int most_sweeps, double least_gain) {
@@ -155,6 +155,56 @@ double Search::grow(int most_idle) {
     turn += idle > 0 ? 1 : 0;
   }
   return total;
+}
+
+// Raking (core_tensor.cc) takes out the error of one mode, so the second largest remains.
+double Search::sampling_error() const {
+  if (weights_.empty()) return 0;
+  Small variances = sampling_variances(weights_, best_.rows, best_.grams);
+  const std::vector<double> worth = loss_of_each(best_.grams);
+  const double weakest = std::ranges::min(worth);
+  double total = 0;
+  for (size_t r = 0; r < worth.size(); ++r) {
+    auto by_mode = variances.row(r);
+    std::sort(by_mode.begin(), by_mode.end(), std::greater());
+    total += std::max(worth[r] * std::sqrt(by_mode[1]) - (worth[r] - weakest), 0.0);
+  }
+  return total;
+}
+
+Search::Widened Search::with_reserves(const Factors& base, double least, size_t most) const {
+  PerMode shared;
+  for (size_t mode = 0; mode < base.grams.size(); ++mode)
+    shared.push_back(tensor::cross(best_.rows.own[mode], base.rows.own[mode]));
+  // `base` is swept, so <X, b> = <B, b> for each of its components b.
+  const Small overlap = hadamard(base.grams);
+  const Eigen::VectorXd missed = (overlap - hadamard(shared)).colwise().sum();
+  std::vector<size_t> dropped;
+  for (size_t r = 0; r < base.width(); ++r) {
+    if (missed[r] > std::sqrt(least * overlap(r, r))) dropped.push_back(r);
+  }
+
+  Search wide = *this;
+  wide.tried_.clear();
+  const int width = best_.width() + most;
+  double passed_over = 0;
+  const auto adopt = [&](Factors model) {
+    wide.best_ = std::move(model);
+    if (wide.best_.width() <= width) return;
+    wide.best_ = narrowed(std::move(wide.best_), width);
+    als_.sweep(wide.best_);
+    passed_over = wide.weakest();
+  };
+  if (!dropped.empty()) adopt(joined(best_.rows, columns(base.rows, dropped)));
+  for (int sent = 0; sent < kPartiesForReserves && passed_over < 2 * least; ++sent) {
+    const Scouts scouts = wide.scout(Seeds::kUsual);
+    const size_t count =
+        std::ranges::count_if(scouts.energies(), [&](double energy) { return energy > least; });
+    if (count > 0) adopt(wide.with_finds(scouts, count));
+    if (count == 0 || scouts.finds[0].energy < 2 * least)
+      return {std::move(wide.best_), passed_over < 2 * least};
+  }
+  return {std::move(wide.best_), false};
 }
 
 double Search::try_folds() {
@@ -302,7 +352,7 @@ bool Search::try_faint() {
   const size_t rivals = std::ranges::count_if(
       scouts.energies(), [&](double energy) { return energy > kClearLead * before.front(); });
   if (rivals == 0) return false;
-  Factors challenger = narrowed(with_finds(scouts, rivals));
+  Factors challenger = narrowed(with_finds(scouts, rivals), best_.width());
   als_.sweep(challenger);
   const auto no_better = [](double now, double then) { return now <= kFaintLead * then; };
   if (als_.cost(challenger) > als_.cost(best_) + rounding ||

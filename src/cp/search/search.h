@@ -82,6 +82,17 @@ class Search {
   bool unfold();
   bool try_faint();
 
+  // How much energy the chance of the core may have put on the wrong side of the weakest component.
+  double sampling_error() const;
+
+  // The best model and, in up to `most` further columns, its *reserves*: the components of `base`
+  // that it has dropped, and other patterns that it leaves out, if they have `least` energy.
+  struct Widened {
+    Factors model;
+    bool is_complete;  // No pattern with twice that is left.
+  };
+  Widened with_reserves(const Factors& base, double least, size_t most) const;
+
   // What the model leaves out, from one more party of scouts.
   Scouts scout(Seeds seeds);
   const std::vector<double>& finds() const { return finds_; }  // The energies of all so far.
@@ -96,7 +107,7 @@ class Search {
   Factors joined(const Shards& base, const Shards& others) const;
   std::shared_ptr<const Shards> kept_for_drafts(const Scouts& scouts) const;
   Factors terms_of_drafts() const;
-  Factors narrowed(Factors wide) const;
+  Factors narrowed(Factors wide, int width) const;
   Factors with_finds(const Scouts& scouts, size_t count) const;
   double contest(Factors wide, int most_sweeps, double least_gain);
   double judge(Factors challenger, int most_sweeps, double least_gain);
