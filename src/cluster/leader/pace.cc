@@ -31,7 +31,7 @@ constexpr int kAdmissionsToForget = 8;
 }  // namespace
 
 Duration Pace::usual_freshness(size_t workers) {
-  return from_seconds(0.8 + 0.14 * std::log2(std::max<size_t>(workers, 1)));
+  return from_seconds(0.8 + 0.06 * std::log2(std::max<size_t>(workers, 1)));
 }
 
 void Pace::note_offer(Time now) {

@@ -13,6 +13,10 @@ constexpr double kEarliest = 0.3;
 constexpr double kLatest = 0.9;
 constexpr double kChecksInReserve = 1.5;
 
+// Where the room lasts for so many checks, one starts by half of it. The first after a refresh or a
+// recovery reads the open bins anew, and takes far longer than the last.
+constexpr double kChecksInAmpleRoom = 10;
+
 // A check that has taken so many times as long as a probe is looking at all cells.
 constexpr int kProbesInALook = 2;
 
@@ -33,6 +37,7 @@ void Checks::describe(const Plan& plan, Activity& jobs) {
 bool Checks::runs_out_of_room(const cp::Summary& summary) const {
   const double coming = last_round_ + kChecksInReserve * during_check_;
   const double used = cp::room_used(summary);
+  if (used > 0.5 && unchecked_ > kChecksInAmpleRoom * coming) return true;
   return unchecked_ > 0 && used > kEarliest && used * (1 + coming / unchecked_) >= kLatest;
 }
 

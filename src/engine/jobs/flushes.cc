@@ -61,11 +61,10 @@ void Flushes::plan_end(const Plan& plan, bool is_overdue) {
   command_.finish = (is_done && !command_.catch_up) || is_overdue;
 }
 
-// A sparse cluster's flush lasts for many rounds, and the next would wait seconds for their changes
-// to be taken in again.
+// A flush may last for many rounds, above all with its hosts. The next round would then wait for
+// their changes to be taken in again.
 bool Flushes::should_catch_up() const {
-  return worker_.attempt.site.rpc.topology().is_sparse(worker_.team.size()) &&
-         missed_rounds_ > kMostRoundsAtJoin && missed_rounds_ < missed_before_;
+  return missed_rounds_ > kMostRoundsAtJoin && missed_rounds_ < missed_before_;
 }
 
 void Flushes::plan_with_round(Plan& plan) {

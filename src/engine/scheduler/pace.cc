@@ -25,9 +25,11 @@ struct Policy {
   // A batch may wait this long to spare a version a second refresh. Soon after, it is turned away.
   Duration longest_hold = 3s;
 
-  // This share of the tensor, or so many entries, need not wait even that long.
-  double small_share = 0.01;
-  double small_entries = 1000;
+  // So many entries need not wait even that long, however little room the gate has.
+  uint64_t small_entries = 1000;
+
+  // A feed goes on beside so many of a version's holds. Each may call for another.
+  int holds_beside_feed = 2;
 
   // A backlog is a load once it has lasted as long as the cluster had kept up, but this long at
   // most, or has brought so many entries for each one that was there before. The first version of
@@ -85,24 +87,26 @@ bool Pace::Pressure::has_eased(Duration span, int spans, uint64_t tensor) {
 }
 
 void Pace::observe(const Facts& facts) {
-  const std::optional<uint64_t> awaited = worth_a_new_refresh();
   const Facts before = std::exchange(facts_, facts);
   if (facts_.refresh == 0s) facts_.refresh = before.refresh;
   if (before.version != 0) follow_credit(before);
   if (before.is_held) turn_.held += facts.now - before.now;
   if (backlog_ && is_over(before)) {
-    if (puts_off_model() && has_paused()) turn_.paused = backlog_;
+    if (puts_off_model()) {
+      turn_.interrupted = backlog_;
+      turn_.has_paused = has_paused();
+    }
     backlog_.reset();
   }
   if (facts.version != before.version) {
     last_hold_ = turn_.held;
+    is_outrun_ = turn_.refreshes > 0 && (is_outrun_ || turn_.refreshes > kPolicy.holds_beside_feed);
     published_ += before.pending;
     turn_ = {};
   }
   if (const auto load = std::exchange(resumed_, {})) resume(*load);
   if (!turn_.began && facts.pending > 0) turn_.began = facts.now;
-  // The leader may have gone by an earlier invitation, which asked for less.
-  if (awaited && facts.version == before.version && 2 * facts.unstored >= *awaited) go_on_loading();
+  if (missing_for_load() == 0) go_on_loading();
   follow_backlog();
   follow_hold(before);
   if (should_put_off()) {
@@ -166,7 +170,7 @@ void Pace::follow_backlog() {
   }
   const uint64_t entries = published_ - backlog_->published + facts_.pending;
   backlog_->is_load |= entries >= kPolicy.dwarfing * backlog_->earlier ||
-                       ((has_lasted() || turn_.was_refreshed) && credit_ < -facts_.refresh);
+                       ((has_lasted() || turn_.refreshes > 0) && credit_ < -facts_.refresh);
 }
 
 bool Pace::has_lasted() const { return backlog_ && published_ > backlog_->published; }
@@ -176,7 +180,8 @@ bool Pace::has_paused() const { return facts_.now - backlog_->fed_at >= longest_
 bool Pace::is_over(const Facts& before) {
   Backlog& backlog = *backlog_;
   const Time now = facts_.now;
-  if (!before.is_starved) backlog.fed_at = std::max(backlog.fed_at, now);
+  // Batches may have come during a long step.
+  if (!before.is_starved || facts_.unstored > 0) backlog.fed_at = std::max(backlog.fed_at, now);
   if (has_paused()) return true;
   if (facts_.version != before.version) {
     // Senders that were turned away during a long hold take a while to come back.
@@ -198,7 +203,7 @@ bool Pace::is_over(const Facts& before) {
 }
 
 void Pace::follow_hold(const Facts& before) {
-  turn_.was_refreshed |= turn_.first_held && facts_.refreshes > before.refreshes;
+  if (turn_.first_held) turn_.refreshes += facts_.refreshes - before.refreshes;
   if (!facts_.is_held || facts_.refreshes > before.refreshes) {
     if (const auto pending = std::exchange(turn_.pending_before_hold, {}))
       turn_.setbacks += facts_.pending > *pending ? 1 : 0;
@@ -235,22 +240,27 @@ Duration Pace::longest_pause() const {
                   backlog_->least_pause);
 }
 
-// A version may begin its refresh just before a load's senders are back, or just before their
-// batches are stored. With so many entries, those would lose more by waiting for that refresh than
-// the version's own lose by its starting again.
-std::optional<uint64_t> Pace::worth_a_new_refresh() const {
-  const bool is_of_load = turn_.paused || (is_load() && turn_.put_off == PutOff::kNotYet);
-  if (!is_of_load || !turn_.first_held || !facts_.awaits_refresh || turn_.was_refreshed ||
+// A version may begin its refresh in a load's pause, or just before its senders are back. The load
+// goes on once more has come than a feed could have brought, and this is what it lacks for that.
+std::optional<uint64_t> Pace::missing_for_load() const {
+  const bool is_of_load = turn_.interrupted || (is_load() && turn_.put_off == PutOff::kNotYet);
+  if (!is_of_load || !turn_.first_held || !facts_.awaits_refresh || turn_.refreshes > 0 ||
       facts_.version == 1 || facts_.refresh < kPolicy.noticeable) {
     return std::nullopt;
   }
-  const double done = to_seconds(facts_.now - *turn_.first_held) / to_seconds(facts_.refresh);
-  return std::max<uint64_t>(2 * done * facts_.pending, trickle());
+  const double held = to_seconds(facts_.now - *turn_.first_held);
+  double rate = kPolicy.fastest_feed;
+  // A load that has only slowed down may be a feed that is just too fast for versions.
+  if (turn_.has_paused || !turn_.interrupted)
+    rate = std::min(rate,
+                    kPolicy.least_growth * turn_.first_held_entries / to_seconds(facts_.refresh));
+  const uint64_t wanted = turn_.first_held_entries + std::max<uint64_t>(rate * held, trickle());
+  return wanted - std::min(wanted, facts_.nonzeros + facts_.pending);
 }
 
 void Pace::go_on_loading() {
-  if (turn_.paused) {
-    backlog_ = turn_.paused;
+  if (turn_.interrupted) {
+    backlog_ = turn_.interrupted;
     backlog_->least_pause = std::min(2 * (facts_.now - backlog_->fed_at), kPolicy.first_wait);
     backlog_->fed_at = facts_.now;
   }
@@ -275,7 +285,11 @@ bool Pace::should_put_off() const {
   const Duration by_cost = from_seconds(rest_ * (1 + growth) * to_seconds(refresh));
   const Duration by_age =
       std::max(kPolicy.taking * (*turn_.began - backlog_->began), kPolicy.first_wait);
-  return facts_.now - *turn_.began < std::min(by_cost, by_age) &&
+  // A feed that is too fast for versions gets as many as it can afford. Nobody follows a faster
+  // one.
+  const Duration taken = facts_.now - *turn_.began;
+  const bool may_be_feed = facts_.pending < kPolicy.fastest_feed * to_seconds(taken);
+  return taken < by_age && (taken < by_cost || !may_be_feed) &&
          !(facts_.outgrew_window && growth >= kPolicy.most_growth);
 }
 
@@ -286,7 +300,7 @@ bool Pace::runs_far_ahead() const {
 
 std::optional<Pace::Invitation> Pace::invitation() const {
   if (puts_off_model()) return Invitation{share(kPolicy.trickle), longest_pause() / 5};
-  if (const auto least = worth_a_new_refresh()) return Invitation{*least};
+  if (const auto least = missing_for_load()) return Invitation{*least};
   if (turn_.put_off == PutOff::kOver || facts_.version == 1) return std::nullopt;
   // The refresh of a small tensor must not hold up the load behind it.
   if (const uint64_t dwarfing = kPolicy.dwarfing * turn_.first_held_entries;
@@ -313,20 +327,23 @@ std::optional<uint64_t> Pace::most_pending() const {
                   facts_.pending - facts_.unstored + kPolicy.most_unstored * facts_.full_admission);
 }
 
-// The feed goes on beside a version's first refresh, and a check then covers what has come. A
-// backlog that has had its turn would surely fail that check, so only small batches pass it by.
-// After that the allowance falls to nothing, so that a version comes however heavy the entries are.
+// The version must cover whatever is admitted, so anything beyond the gate's room calls for a
+// check, and that may call for another refresh. A feed takes that risk, since its batches would
+// meet the same check a version later. A load would surely lose. In the end the allowance falls to
+// nothing, so that a version comes however heavy the entries are.
 uint64_t Pace::allowance() const {
-  if (!facts_.awaits_refresh || turn_.was_refreshed) {
-    return turn_.setbacks < 2 ? facts_.gate_entries / 2 : 0;
+  const Duration held = facts_.now - *turn_.first_held;
+  if (!is_load() && !is_outrun_ && facts_.version > 1 && held >= kPolicy.longest_hold &&
+      turn_.setbacks < kPolicy.holds_beside_feed) {
+    const double nonzeros = facts_.nonzeros + *turn_.pending_before_hold;
+    return std::max<double>(
+        std::min(kPolicy.most_growth * nonzeros, kPolicy.fastest_feed * to_seconds(held)),
+        kPolicy.most_unstored * facts_.full_admission);
   }
-  const double nonzeros = facts_.nonzeros + *turn_.pending_before_hold;
-  if (facts_.version == 1 || (turn_.put_off == PutOff::kOver && backlog_) ||
-      facts_.now < *turn_.first_held + kPolicy.longest_hold)
-    return std::min<double>(std::max(kPolicy.small_share * nonzeros, kPolicy.small_entries),
-                            facts_.full_admission);
-  return std::max<double>(kPolicy.most_growth * nonzeros,
-                          kPolicy.most_unstored * facts_.full_admission);
+  if (turn_.setbacks > kPolicy.holds_beside_feed) return 0;
+  const uint64_t small = std::min(kPolicy.small_entries, facts_.full_admission);
+  return std::max(facts_.gate_entries / 2,
+                  facts_.awaits_refresh && turn_.refreshes == 0 ? small : 0);
 }
 
 }  // namespace tidecp::engine

@@ -105,10 +105,11 @@ class Pace {
     Time last_held;                   // When its last hold began.
     Duration held{};
     std::optional<uint64_t> pending_before_hold;  // Set while it is held.
-    int setbacks = 0;  // Its holds that have ended with more pending than they began with.
-    bool was_refreshed = false;  // It has waited for a refresh to its end.
+    int setbacks = 0;   // Its holds that have ended with more pending than they began with.
+    int refreshes = 0;  // That it has waited for to their end.
     PutOff put_off = PutOff::kNotYet;
-    std::optional<Backlog> paused;  // The load whose pause has ended that spell.
+    std::optional<Backlog> interrupted;  // The load whose seeming end has ended that spell.
+    bool has_paused = false;             // That load, or else it had only eased.
   };
 
   void resume(const PaceMemory::Load& load);
@@ -117,7 +118,7 @@ class Pace {
   bool is_over(const Facts& before);
   void follow_backlog();
   void follow_hold(const Facts& before);
-  std::optional<uint64_t> worth_a_new_refresh() const;
+  std::optional<uint64_t> missing_for_load() const;
   void go_on_loading();
   bool should_put_off() const;
   bool has_lasted() const;  // Whether the backlog has outlasted a version.
@@ -135,6 +136,7 @@ class Pace {
   std::optional<PaceMemory::Load> resumed_;  // Until the first facts.
   Duration unjudged_{};                      // Of the next version's time.
   bool has_eased_ = false;  // The last load seemed to, and no long calm has proved that right.
+  bool is_outrun_ = false;  // The feed has voided a version's refreshes, and each since needed one.
   uint64_t published_ = 0;  // In entries.
   Turn turn_;
   Duration last_hold_{};  // Of the last version.

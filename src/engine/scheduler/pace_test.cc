@@ -212,7 +212,7 @@ TEST_F(PaceTest, ALoadThatOnlyPausedGoesOnAndIsThenGivenLongerPauses) {
   hold(true, true);
   pass(1s);
   ASSERT_FALSE(pace_.puts_off_model());
-  EXPECT_EQ(pace_.invitation().value_or(Pace::Invitation()).least_entries, kFull / 5);
+  EXPECT_EQ(pace_.invitation().value_or(Pace::Invitation()).least_entries, kFull / 8);
   round(kFull);
   hold(false, true);
   starve(3s);
@@ -261,7 +261,7 @@ TEST_F(PaceTest, ACalmStreamAfterALoadIsPublishedAsUsual) {
   EXPECT_FALSE(pace_.puts_off_model());
 }
 
-TEST_F(PaceTest, TheFeedGoesOnBesideOneRefreshAndThenAVersionMustCome) {
+TEST_F(PaceTest, TheFeedGoesOnBesideTwoRefreshesAndThenAVersionMustCome) {
   round(10);
   hold(true, true);
   EXPECT_FALSE(pace_.most_pending());
@@ -271,6 +271,10 @@ TEST_F(PaceTest, TheFeedGoesOnBesideOneRefreshAndThenAVersionMustCome) {
   pass(2s);
   while (pace_.most_pending() >= facts_.pending + kFull) round(kFull);
   EXPECT_NEAR(facts_.pending, 0.5 * facts_.nonzeros, kFull);
+  ++facts_.refreshes;
+  hold(true, true);
+  EXPECT_GE(pace_.most_pending(), facts_.pending + kFull);
+  round(kFull);
   for (const uint64_t allowed : {facts_.gate_entries / 2, uint64_t{0}}) {
     ++facts_.refreshes;
     hold(true, true);
@@ -285,7 +289,134 @@ TEST_F(PaceTest, BatchesWaitOutACheckUnlessItIsLong) {
   pass(2s);
   EXPECT_FALSE(pace_.most_pending());
   pass(1s);
-  EXPECT_EQ(pace_.most_pending(), 10 + facts_.gate_entries / 2);
+  EXPECT_EQ(pace_.most_pending(), 10 + 4 * kFull);
+}
+
+TEST_F(PaceTest, AFeedThatVoidedItsRefreshesGetsOneForEachVersionUntilItNeedsNone) {
+  const auto refreshes_for_a_version = [&] {
+    round(10);
+    for (int refreshes = 1;; ++refreshes) {
+      const uint64_t before = facts_.pending;
+      hold(true, true);
+      pass(facts_.refresh);
+      if (pace_.most_pending() >= facts_.pending + 2 * kFull) round(2 * kFull);
+      ++facts_.refreshes;
+      hold(false, false);
+      if (facts_.pending > before) continue;
+      publish(0);
+      starve(10min);
+      return refreshes;
+    }
+  };
+  EXPECT_EQ(refreshes_for_a_version(), 3);
+  EXPECT_EQ(refreshes_for_a_version(), 1);
+  EXPECT_EQ(refreshes_for_a_version(), 1);
+  round(10);
+  publish(0);
+  EXPECT_EQ(refreshes_for_a_version(), 3);
+}
+
+// The sizes of 48 machines, which take 40M entries a second.
+class LargePaceTest : public PaceTest {
+ protected:
+  static constexpr uint64_t kRound = 40'000'000;
+
+  LargePaceTest() {
+    facts_.workers = 48;
+    facts_.full_admission = 48'000'000;
+    facts_.gate_entries = 4'000'000;
+    facts_.refresh = 100s;
+  }
+
+  void load_for(Duration span) {
+    for (const Time end = facts_.now + span; facts_.now < end;) round(kRound, 1s);
+  }
+
+  // Returns how long the version took batches.
+  Duration version_of_a_load() {
+    const Time began = facts_.now;
+    while (round(kRound, 1s)) {
+    }
+    const Duration took = facts_.now - began;
+    hold(true, true);
+    pass(facts_.refresh);
+    room_ = pace_.most_pending().value_or(UINT64_MAX) - facts_.pending;
+    ++facts_.refreshes;
+    publish(0);
+    return took;
+  }
+
+  void begin_a_long_version() {
+    for (int version = 0; version < 2; ++version) version_of_a_load();
+    load_for(100s);
+  }
+
+  uint64_t room_ = 0;  // Beside the last refresh.
+};
+
+TEST_F(LargePaceTest, NothingThatCouldCloseTheGateJoinsALoadsRefresh) {
+  for (int version = 0; version < 3; ++version) {
+    version_of_a_load();
+    EXPECT_LT(room_, facts_.gate_entries);
+  }
+}
+
+TEST_F(LargePaceTest, ALoadsVersionsComeAsSeldomAsIsPromisedHoweverQuickItsRefreshesAre) {
+  facts_.refresh = 2s;
+  const Time began = facts_.now;
+  version_of_a_load();
+  for (int version = 0; version < 3; ++version) {
+    const double age = to_seconds(facts_.now - began);
+    EXPECT_NEAR(to_seconds(version_of_a_load()), 3 * age, 2);
+  }
+}
+
+TEST_F(LargePaceTest, BatchesThatCameDuringALongStepShowThatALoadGoesOn) {
+  begin_a_long_version();
+  starve(0s);
+  facts_.now += 20s;
+  EXPECT_TRUE(round(kRound));
+  EXPECT_TRUE(pace_.puts_off_model());
+}
+
+TEST_F(LargePaceTest, ALoadGoesOnAfterAPauseHoweverMuchItHasBrought) {
+  begin_a_long_version();
+  starve(11s);
+  hold(true, true);
+  pass(20s);
+  ASSERT_FALSE(pace_.puts_off_model());
+  load_for(5s);
+  EXPECT_TRUE(pace_.puts_off_model());
+}
+
+TEST_F(LargePaceTest, ALoadGoesOnAfterALull) {
+  begin_a_long_version();
+  while (pace_.puts_off_model()) {
+    round(1'000'000);
+    starve(900ms);
+  }
+  hold(true, true);
+  load_for(2s);
+  EXPECT_TRUE(pace_.puts_off_model());
+}
+
+TEST_F(LargePaceTest, AFeedGoesOnBesideALoadsLastRefreshAndIsNoLoadAfterIt) {
+  constexpr uint64_t kFeed = 5'000'000;
+  begin_a_long_version();
+  starve(11s);
+  hold(true, true);
+  pass(3s);
+  for (int second = 0; second < 200; ++second) {
+    ASSERT_GE(pace_.most_pending(), facts_.pending + kFeed);
+    round(kFeed, 1s);
+    ASSERT_FALSE(pace_.puts_off_model());
+  }
+  ++facts_.refreshes;
+  for (int version = 0; version < 300; ++version) {
+    publish(0);
+    round(version == 0 ? 4 * kFeed : kFeed, 1s);
+    ASSERT_FALSE(pace_.is_load());
+  }
 }
 
 TEST_F(PaceTest, AdmissionsBesideARefreshDoNotOutrunTheRounds) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/ledger/messages.h"
+#include "cluster/ledger/refusals.h"
 #include "cp/search/check.h"
 #include "engine/attempt/delivery.h"
 
@@ -62,23 +63,25 @@ void Scheduler::observe(const Plan& plan) {
   const Activity& jobs = plan.jobs;
   const bool is_held = plan.gate_closed() &&
                        (jobs.checking || jobs.copying || (jobs.refreshing && jobs.awaits_refresh));
-  pace_.observe(
-      {.now = plan.now(),
-       .version = state.next_version(),
-       .pending = state.backlog.pending_entries,
-       .unstored = state.catalog.entries(plan.share.through, state.catalog.last()),
-       .nonzeros = state.latest() != nullptr ? state.latest()->figures.nonzeros : 0,
-       .full_admission = attempt_.version_entries(),
-       .workers = attempt_.workers->size(),
-       .gate_entries = entries_that_close_gate(plan.share.model.summary),
-       .opening = cp::can_check(plan.share.model) ? jobs.check_time : jobs.refresh_time,
-       .refresh = jobs.refresh_time,
-       .refreshes = jobs.refreshes,
-       .is_held = is_held,
-       .awaits_refresh = jobs.awaits_refresh || jobs.copying,
-       .is_starved = !is_held && !(jobs.saving && jobs.log_is_too_long) && !plan.lacks_stripes(),
-       .turns_away = state.overload.queue_entries(state).has_value(),
-       .outgrew_window = jobs.outgrew_window});
+  // A save frees the log, and the memory of the cells that it seals.
+  const bool awaits_save =
+      jobs.saving && (jobs.log_is_too_long || ledger::is_for_room(state.refusal()));
+  pace_.observe({.now = plan.now(),
+                 .version = state.next_version(),
+                 .pending = state.backlog.pending_entries,
+                 .unstored = state.catalog.entries(plan.share.through, state.catalog.last()),
+                 .nonzeros = state.latest() != nullptr ? state.latest()->figures.nonzeros : 0,
+                 .full_admission = attempt_.version_entries(),
+                 .workers = attempt_.workers->size(),
+                 .gate_entries = entries_that_close_gate(plan.share.model.summary),
+                 .opening = cp::can_check(plan.share.model) ? jobs.check_time : jobs.refresh_time,
+                 .refresh = jobs.refresh_time,
+                 .refreshes = jobs.refreshes,
+                 .is_held = is_held,
+                 .awaits_refresh = jobs.awaits_refresh || jobs.copying,
+                 .is_starved = !is_held && !awaits_save && !plan.lacks_stripes(),
+                 .turns_away = state.overload.queue_entries(state).has_value(),
+                 .outgrew_window = jobs.outgrew_window});
 }
 
 void Scheduler::plan_step(Plan& plan, Step& step) {

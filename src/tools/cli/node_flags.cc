@@ -87,7 +87,7 @@ void NodeFlags::add_to(CLI::App& command) {
       ->capture_default_str();
   tuning_
       ->add_option("--freshness-seconds", freshness_seconds_,
-                   "How soon a batch should be readable; longer costs less [0.8 to 2.4, by the "
+                   "How soon a batch should be readable; longer costs less [0.8 to 1.4, by the "
                    "cluster's size]")
       ->check(CLI::Range(0.01, 10.0));
   tuning_
