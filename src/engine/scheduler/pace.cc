@@ -316,12 +316,9 @@ std::optional<Pace::Invitation> Pace::invitation() const {
 }
 
 std::optional<uint64_t> Pace::most_pending() const {
-  if (!turn_.pending_before_hold || puts_off_model() ||
-      facts_.now < *turn_.first_held + kPolicy.noticeable) {
-    return std::nullopt;
-  }
   // A check may leave so little room that even a small batch beside it calls for another.
-  if (!facts_.awaits_refresh && facts_.now < turn_.last_held + kPolicy.longest_hold)
+  const Duration wait = facts_.awaits_refresh ? kPolicy.noticeable : kPolicy.longest_hold;
+  if (!turn_.pending_before_hold || puts_off_model() || facts_.now < turn_.last_held + wait)
     return std::nullopt;
   return std::min(*turn_.pending_before_hold + allowance(),
                   facts_.pending - facts_.unstored + kPolicy.most_unstored * facts_.full_admission);
@@ -332,7 +329,7 @@ std::optional<uint64_t> Pace::most_pending() const {
 // meet the same check a version later. A load would surely lose. In the end the allowance falls to
 // nothing, so that a version comes however heavy the entries are.
 uint64_t Pace::allowance() const {
-  const Duration held = facts_.now - *turn_.first_held;
+  const Duration held = facts_.now - turn_.last_held;
   if (!is_load() && !is_outrun_ && facts_.version > 1 && held >= kPolicy.longest_hold &&
       turn_.setbacks < kPolicy.holds_beside_feed) {
     const double nonzeros = facts_.nonzeros + *turn_.pending_before_hold;

@@ -269,15 +269,19 @@ TEST_F(PaceTest, TheFeedGoesOnBesideTwoRefreshesAndThenAVersionMustCome) {
   while (pace_.most_pending() >= facts_.pending + kFull) round(kFull, 0s);
   EXPECT_EQ(facts_.pending, 10 + kFull) << "large batches wait longer";
   pass(2s);
-  while (pace_.most_pending() >= facts_.pending + kFull) round(kFull);
+  while (pace_.most_pending() >= facts_.pending + kFull) round(kFull, 10ms);
   EXPECT_NEAR(facts_.pending, 0.5 * facts_.nonzeros, kFull);
   ++facts_.refreshes;
   hold(true, true);
+  pass(2s);
+  EXPECT_EQ(pace_.most_pending(), facts_.pending + facts_.gate_entries / 2);
+  pass(1s);
   EXPECT_GE(pace_.most_pending(), facts_.pending + kFull);
   round(kFull);
   for (const uint64_t allowed : {facts_.gate_entries / 2, uint64_t{0}}) {
     ++facts_.refreshes;
     hold(true, true);
+    pass(3s);
     EXPECT_EQ(pace_.most_pending(), facts_.pending + allowed);
     round(allowed);
   }

@@ -5,7 +5,6 @@
 
 #include <map>
 
-#include "cluster/leader/pace.h"
 #include "cluster/ledger/messages.h"
 #include "consensus/messages.h"
 #include "net/post_office.h"
@@ -30,9 +29,13 @@ class FixedCosts : public Scenario {
     double versions = 0;
   };
 
+  // The limits are for each second, so they hold for one pace of versions.
+  static Duration freshness(NodeId nodes) { return from_seconds(0.8 + 0.14 * std::log2(nodes)); }
+
   void start(NodeId nodes) {
     Plan plan = calm_plan(nodes);
     plan.producers = 0;
+    plan.options.freshness = freshness(nodes);
     plan.compute = 2ms;
     trial_.emplace(plan, std::getenv("TIDECP_VERBOSE") != nullptr);
     ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == nodes; }, 60s));
@@ -118,7 +121,7 @@ TEST_F(FixedCosts, EachOfNineNodesWritesOneStripeForAVersion) {
   EXPECT_LE(rates.syncs, 100);
   EXPECT_LE(rates.messages[consensus::Append::kKind], 400);
   EXPECT_LE(rates.all_messages - rates.messages[kChunk], 2400);
-  EXPECT_LE(worst_acknowledgement_, leader::Pace::usual_freshness(9));
+  EXPECT_LE(worst_acknowledgement_, freshness(9));
   EXPECT_LE(worst_read_, 40ms);
 }
 
@@ -135,7 +138,7 @@ TEST_F(FixedCosts, AWriterThatIsNotHeardDelaysAdmissionsByAQuarterOfTheTargetAtM
   world().run_for(5s);
   world().fabric().set_filter(nullptr);
   EXPECT_GT(lost, 0);
-  EXPECT_LE(worst_acknowledgement_, leader::Pace::usual_freshness(5) * 5 / 4);
+  EXPECT_LE(worst_acknowledgement_, freshness(5) * 5 / 4);
 }
 
 TEST_F(FixedCosts, Of48NodesAThirdWriteAndProbesTakeTurns) {
@@ -147,7 +150,7 @@ TEST_F(FixedCosts, Of48NodesAThirdWriteAndProbesTakeTurns) {
   EXPECT_LE(rates.messages[kProbe], 2200);
   EXPECT_LE(rates.all_messages - rates.messages[kChunk], 9500);
   EXPECT_LE(rates.messages[kChunk], 12'000);
-  EXPECT_LE(worst_acknowledgement_, leader::Pace::usual_freshness(48));
+  EXPECT_LE(worst_acknowledgement_, freshness(48));
   EXPECT_LE(worst_read_, 80ms);
 }
 

@@ -105,7 +105,7 @@ TEST_F(Stalls, ALargeBatchIsTakenWhileTheQueueHasRoom) {
 }
 
 // journal/bugs/sustainable_feed_gets_429.md
-TEST_F(Stalls, DISABLED_ALargeBatchIsTakenBesideASecondRefresh) {
+TEST_F(Stalls, ALargeBatchIsTakenBesideASecondRefresh) {
   close_the_gate();
   ASSERT_FALSE(put(1, 20'000));
   world().run_for(35s);
