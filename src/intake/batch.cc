@@ -117,7 +117,7 @@ TimeCounts count_times(const tensor::Entries& entries) {
 
 Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
                  tensor::Entries entries, TimeCounts& times, std::optional<uint64_t> horizon,
-                 LabelSample* sample) {
+                 LabelSample* sample, bool may_compress) {
   Batch batch{{std::move(id), 0, entries.size(), {}, kinds_of(entries.counts)}};
   // The digest is of what was sent.
   std::optional<uint64_t> digest;
@@ -140,7 +140,7 @@ Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
   batch.move = {std::move(move)};
   batch.time = median(times, packed.size());
   batch.labels = {labels.count()};
-  batch.entries = wire::encode(packed);
+  batch.entries = may_compress ? packed.compressed() : wire::encode(packed);
   return batch;
 }
 

@@ -36,9 +36,9 @@ struct LabelSample {
 };
 
 // `times` are those of the entries, or empty if they make no difference. The entries after
-// `horizon` are left out, and so are their times.
+// `horizon` are left out, and so are their times. Only from level 9 may it compress them.
 Batch make_batch(ledger::BatchId id, std::optional<ledger::CursorMove> move,
                  tensor::Entries entries, TimeCounts& times, std::optional<uint64_t> horizon,
-                 LabelSample* sample = nullptr);
+                 LabelSample* sample = nullptr, bool may_compress = false);
 
 }  // namespace tidecp::intake

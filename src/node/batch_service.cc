@@ -42,10 +42,13 @@ serve::Acknowledgement BatchService::put(const std::string& producer, uint64_t s
       schema.are_bins(entries.keys.back()) ? 0 : intake::digest_rows(entries);
   schema.bin_times(entries.keys.back());
   intake::TimeCounts times = times_matter ? intake::count_times(entries) : intake::TimeCounts();
-  const auto horizon = locked(env_, [&]() LOCKED { return window_.horizon(times); });
+  const auto [horizon, level] = locked(env_, [&]() LOCKED {
+    const auto last = window_.horizon(times);
+    return std::pair(last, ledger_.state().roster.protocol());
+  });
   intake::LabelSample sample{known_labels_};
   intake::Batch made = intake::make_batch({producer, seq}, std::move(move), std::move(entries),
-                                          times, horizon, &sample);
+                                          times, horizon, &sample, level >= kLevel9);
   made.stub.rows.digest = rows_digest;
   made.stub.rows.form = form;
   packed(made.entries.size());

@@ -125,6 +125,46 @@ TEST(PackedEntries, DoAllThatEntriesDo) {
   }
 }
 
+TEST(PackedEntries, SurviveCompression) {
+  std::mt19937_64 random(1);
+  for (const uint64_t other_one_in : {1, 2, 10, 5000, 1'000'000}) {
+    for (const size_t size : {0, 100, 8192, 20'001}) {
+      Entries entries = mixed_entries(random, size, random() % 3, other_one_in);
+      for (size_t i = 1; i < size; i += 1 + random() % 4)
+        entries.keys[1][i] = entries.keys[1][random() % i];
+      if (size > 0 && random() % 2 == 0) entries.counts[random() % size] = -0.25;
+      const Bytes bytes = PackedEntries(entries).compressed();
+      EXPECT_EQ(wire::decode<Entries>(bytes), entries);
+      EXPECT_EQ(read_sources(bytes), entries.keys[0]);
+    }
+  }
+  Entries same(3);
+  while (same.size() < 100'000) same.append({{1, 2}, {3, 4}, {5, 6}}, 7);
+  EXPECT_EQ(wire::decode<Entries>(PackedEntries(same).compressed()), same);
+}
+
+// Each host has 24 bits, and one in eight 64. A port has three bits, and a count two.
+TEST(PackedEntries, AreCompressedToLittleMoreThanTheirEntropy) {
+  std::mt19937_64 random(1);
+  const auto host = [&] {
+    return random() % 8 == 0 ? Key{0x20010db8ULL << 32, random()}
+                             : Key{0, 0xffff0a000000 | random() >> 40};
+  };
+  Entries entries(4);
+  while (entries.size() < 50'000) {
+    const uint64_t port = random() % 100 == 0 ? random() % 65536 : 80 << random() % 8;
+    entries.append({host(), host(), {0, port}, {0, 3600}}, 1 << 4 * (random() % 4));
+  }
+  const double entropy_bits = 2 * (24 + 40.0 / 8 + 0.55) + 3 + 2;
+  EXPECT_LT(PackedEntries(entries).compressed().size(), 1.15 * entries.size() * entropy_bits / 8);
+}
+
+TEST(PackedEntries, RefuseDamageWhenCompressed) {
+  std::mt19937_64 random(1);
+  const Bytes bytes = PackedEntries(mixed_entries(random, 8192, 0, 100)).compressed();
+  EXPECT_GT(refusals_of_damage(bytes, wire::decode<Entries>), 500);
+}
+
 // Other releases read and write these with the code that all messages use.
 TEST(PackedEntries, ListTheirKeysAsAnyListOfKeysIsEncoded) {
   for (int bits = 0; bits < 64; ++bits) {

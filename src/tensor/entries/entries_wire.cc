@@ -2,12 +2,14 @@
 //
 // A column of keys is a table of prefixes, then for each key its prefix's number and its low 32
 // bits. IPv4 hosts share one prefix, and so cost 4 bytes. Where there are few distinct keys, as
-// with hours, the table holds whole keys.
+// with hours, the table holds whole keys. Numbers are packed in blocks, or in format 3 compressed
+// as planes.
 
 #include <algorithm>
 
 #include "tensor/columns/loops.h"
 #include "tensor/columns/packing.h"
+#include "tensor/columns/planes.h"
 #include "tensor/columns/table.h"
 #include "tensor/entries/packed_entries.h"
 
@@ -15,12 +17,17 @@ namespace tidecp::tensor {
 namespace {
 
 constexpr uint8_t kFormat = 2;
+constexpr uint8_t kCompressedFormat = 3;
 
-// Format 1 had only the first two.
+// With fewer, the tables of the code cost more than they save.
+constexpr size_t kLeastCompressed = 8192;
+
+// Format 1 had only the first two, and only format 3 has the last.
 enum class Form : uint8_t {
   kPrefixes,
   kWholeKeys,
   kRarePrefixes,  // A bit for each key says whether its number is listed. The others' is zero.
+  kPlanes,
 };
 
 constexpr size_t kMostWholeKeys = 64;
@@ -39,6 +46,7 @@ class KeyTable {
   }
 
   size_t size() const { return keys_.size(); }
+  std::span<const Key> keys() const { return keys_; }
 
   // A slot remembers only its last key. One that is forgotten is listed again, which is harmless.
   uint32_t number_of(Key key) {
@@ -153,6 +161,68 @@ KeyColumn look_up_whole_keys(std::span<const Key> table, Buffer<uint32_t> number
   return column;
 }
 
+// A prefix without its lowest 32 bits.
+constexpr Key shifted(Key key) { return {key.high, key.low >> 32}; }
+
+// The table's three words, the gaps between the other keys, their prefixes' numbers, and the low
+// bits of all. A prefix's first use has the number zero, and one that equals the usual has one.
+void write_as_planes(wire::Writer& writer, const KeyColumn& column) {
+  KeyTable table(shifted(column.prefix), column.others.size());
+  Buffer<uint32_t> gaps(column.others.size());
+  Buffer<uint32_t> numbers(column.others.size());
+  for (size_t k = 0; k < numbers.size(); ++k) {
+    gaps[k] = column.places[k] - (k == 0 ? 0 : column.places[k - 1] + 1);
+    const size_t listed = table.size();
+    const uint32_t number = table.number_of(shifted(column.others[k]));
+    numbers[k] = number == listed ? 0 : number + 1;
+  }
+  writer.put(Form::kPlanes);
+  writer.put(table.size());
+  writer.put(numbers.size());
+  Buffer<uint32_t> words(table.size());
+  for (int word = 0; word < 3; ++word) {
+    std::ranges::transform(table.keys(), words.begin(),
+                           [word](Key key) { return word == 2 ? key.low : key.high >> 32 * word; });
+    write_planes(writer, words);
+  }
+  write_planes(writer, gaps);
+  write_planes(writer, numbers);
+  write_planes(writer, column.lows);
+}
+
+KeyColumn read_as_planes(wire::Reader& reader, size_t size) {
+  const auto listed = reader.get<size_t>();
+  const auto others = reader.get<size_t>();
+  if (others > size || listed - 1 > others) throw Error(Code::kCorrupt, "keys have a wrong table");
+  const auto read_column = [&](size_t length) {
+    Buffer<uint32_t> numbers(length);
+    read_planes(reader, numbers);
+    return numbers;
+  };
+  const std::array words{read_column(listed), read_column(listed), read_column(listed)};
+  const auto prefix = [&](size_t number) {
+    return Key{uint64_t{words[1][number]} << 32 | words[0][number],
+               uint64_t{words[2][number]} << 32};
+  };
+  KeyColumn column;
+  column.prefix = prefix(0);
+  column.places = read_column(others);
+  const Buffer<uint32_t> numbers = read_column(others);
+  column.lows = read_column(size);
+  column.others.resize(others);
+  for (size_t k = 0, next_place = 0, newest = 0; k < others; ++k) {
+    const size_t place = next_place + column.places[k];
+    newest += numbers[k] == 0 ? 1 : 0;
+    const size_t number = numbers[k] == 0 ? newest : numbers[k] - 1;
+    if (place >= size || number >= listed) throw Error(Code::kCorrupt, "a key has no prefix");
+    column.places[k] = place;
+    column.others[k] = prefix(number);
+    column.others[k].low |= column.lows[place];
+    next_place = place + 1;
+  }
+  return column;
+}
+
 size_t read_size(wire::Reader& reader) {
   const auto size = reader.get<size_t>();
   if (size / kMostEntriesPerByte > reader.rest().size()) {
@@ -161,15 +231,19 @@ size_t read_size(wire::Reader& reader) {
   return size;
 }
 
-// The modes and the size.
-std::pair<size_t, size_t> read_shape(wire::Reader& reader) {
-  reader.format("a batch", 1, kFormat);
-  const auto modes = reader.get<size_t>();
-  const size_t size = read_size(reader);
-  if (modes > kMaxModes || (modes < kMinModes && size > 0)) {
-    throw Error(Code::kCorrupt, "entries have {} modes", modes);
+struct Shape {
+  uint32_t format = 0;
+  size_t modes = 0;
+  size_t size = 0;
+};
+
+Shape read_shape(wire::Reader& reader) {
+  const Shape shape{reader.format("a batch", 1, kCompressedFormat), reader.get<size_t>(),
+                    read_size(reader)};
+  if (shape.modes > kMaxModes || (shape.modes < kMinModes && shape.size > 0)) {
+    throw Error(Code::kCorrupt, "entries have {} modes", shape.modes);
   }
-  return {modes, size};
+  return shape;
 }
 
 template <class WriteItems>
@@ -185,7 +259,6 @@ void write_padded(wire::Writer& writer, size_t size, WriteItems write_items) {
 void KeyColumn::write_keys(wire::Writer& writer) const {
   Buffer<uint32_t> numbers(size());
   if (size() > 0 && write_whole_keys(writer, all(), numbers)) return;
-  const auto shifted = [](Key key) { return Key{key.high, key.low >> 32}; };
   KeyTable table(shifted(prefix), others.size());
   Buffer<uint32_t> of_others(others.size());
   for (size_t k = 0; k < others.size(); ++k) of_others[k] = table.number_of(shifted(others[k]));
@@ -201,7 +274,8 @@ void KeyColumn::write_keys(wire::Writer& writer) const {
 
 KeyColumn KeyColumn::read_keys(wire::Reader& reader, size_t size) {
   const auto form = reader.get<Form>();
-  if (form > Form::kRarePrefixes) throw Error(Code::kCorrupt, "keys have an unknown form");
+  if (form == Form::kPlanes) return read_as_planes(reader, size);
+  if (form > Form::kPlanes) throw Error(Code::kCorrupt, "keys have an unknown form");
   const Buffer<Key> table = KeyTable::read(reader);
   Buffer<uint32_t> numbers(size);
   read_numbers(reader, numbers);
@@ -245,19 +319,43 @@ void PackedEntries::write(wire::Writer& writer) const {
   });
 }
 
+Bytes PackedEntries::compressed() const {
+  if (size() < kLeastCompressed) return wire::encode(*this);
+  wire::Writer writer;
+  writer.reserve(size() * kUsualBytesPerEntry);
+  writer.put(kCompressedFormat);
+  writer.put(keys.size());
+  write_padded(writer, size(), [&] {
+    Buffer<uint32_t> numbers(size());
+    for (const KeyColumn& column : keys) {
+      if (!write_whole_keys(writer, column.all(), numbers)) write_as_planes(writer, column);
+    }
+    const bool are_whole = to_whole(counts, numbers.data());
+    writer.put(are_whole);
+    are_whole ? write_planes(writer, numbers) : write_counts(writer, counts);
+  });
+  return writer.take();
+}
+
 std::vector<Key> read_sources(BytesView encoded) {
   wire::Reader reader(encoded);
-  const size_t size = read_shape(reader).second;
+  const size_t size = read_shape(reader).size;
   return size == 0 ? std::vector<Key>() : KeyColumn::read_keys(reader, size).to_vector();
 }
 
 PackedEntries PackedEntries::read(wire::Reader& reader) {
-  const auto [modes, size] = read_shape(reader);
+  const auto [format, modes, size] = read_shape(reader);
   PackedEntries entries;
   for (size_t mode = 0; mode < modes; ++mode)
     entries.keys.push_back(KeyColumn::read_keys(reader, size));
   entries.counts.resize(size);
-  read_counts(reader, entries.counts);
+  if (format == kCompressedFormat && reader.get<bool>()) {
+    Buffer<uint32_t> whole(size);
+    read_planes(reader, whole);
+    std::ranges::copy(whole, entries.counts.begin());
+  } else {
+    read_counts(reader, entries.counts);
+  }
   reader.raw(reader.count());
   return entries;
 }

@@ -34,6 +34,9 @@ struct PackedEntries {
 
   void write(wire::Writer& writer) const;
   static PackedEntries read(wire::Reader& reader);
+
+  // A wire form that takes a third less for many entries. No release before level 9 reads it.
+  Bytes compressed() const;
 };
 
 }  // namespace tidecp::tensor

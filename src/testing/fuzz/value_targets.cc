@@ -41,6 +41,12 @@ void use_entries(BytesView bytes) {
   store.apply(entries);
 }
 
+std::vector<Bytes> make_entries() {
+  std::vector<Bytes> samples = of_each_size(wire::encode<tensor::Entries>)();
+  samples.push_back(tensor::PackedEntries(sample_flows(8192, 0)).compressed());
+  return samples;
+}
+
 void use_cells(BytesView bytes) {
   const auto cells = wire::decode<tensor::Cells>(bytes);
   run_kernels(cells);
@@ -94,7 +100,7 @@ Bytes make_rows(const tensor::Entries& entries) {
 
 Targets value_targets() {
   return {
-      {"entries", use_entries, of_each_size(wire::encode<tensor::Entries>)},
+      {"entries", use_entries, make_entries},
       {"cells", use_cells, of_each_size([](const tensor::Entries& entries) {
          return wire::encode(tensor::Cells::of(entries, Values::kLog1p));
        })},
