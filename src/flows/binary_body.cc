@@ -242,6 +242,8 @@ Bytes encode_binary(const Schema& schema, const tensor::Entries& entries, const 
                 .entries = static_cast<uint32_t>(entries.size())};
   kBinaryMagic.copy(header.magic.data(), header.magic.size());
   Bytes body(sizeof header, '\0');
+  constexpr size_t kMostFlowBytes = 48;
+  body.reserve(sizeof header + entries.size() * kMostFlowBytes);
   for (int mode = 0; mode < schema.modes(); ++mode) {
     header.label_bytes[mode] =
         append_labels(body, holds_addresses(schema, mode), entries.keys[mode]);

@@ -45,6 +45,7 @@ tensor::Entries shuffled(const std::vector<Flow>& made, uint64_t bin_seconds, Di
   for (auto& keys : entries.keys) keys.resize(made.size());
   entries.counts.resize(made.size());
   for (size_t i = 0; i < made.size(); ++i) {
+    __builtin_prefetch(&made[order[std::min(i + 16, made.size() - 1)]].dst);
     const Flow& flow = made[order[i]];
     entries.keys[flows::kSrc][i] = flow.src;
     entries.keys[flows::kDst][i] = flow.dst;
