@@ -24,7 +24,10 @@ RecoveryPlan make_plan(const Attempt& attempt, std::span<const NodeId> members,
       if (!plan.survivors.contains(before.owner(tile))) claimed.try_emplace(tile, members[i]);
     }
   }
-  plan.edits = deal_lost(before, by_owner, *attempt.heirs, attempt.site.options.strategy, claimed);
+  const partition::Weights weights =
+      locked(attempt.env(), [&]() LOCKED { return attempt.state().weights.current; });
+  plan.edits =
+      deal_lost(before, by_owner, *attempt.heirs, attempt.site.options.strategy, claimed, weights);
   const Placement after = before.edited(plan.edits);
   for (size_t i = 0; i < held.size(); ++i) {
     std::ranges::copy_if(held[i].replayed, std::back_inserter(plan.replayed),
@@ -45,7 +48,8 @@ RecoveryPlan plan_recovery(const Attempt& attempt, Team& team, const Placement& 
 
 partition::Edits deal_lost(const Placement& before, const std::map<NodeId, TileLoads>& survivors,
                            std::span<const NodeId> workers, partition::Strategy strategy,
-                           const std::map<size_t, NodeId>& claimed) {
+                           const std::map<size_t, NodeId>& claimed,
+                           const partition::Weights& weights) {
   fragments::NodeSet owners;
   for (size_t tile = 0; tile < before.size(); ++tile) owners.insert(before.owner(tile));
   // After a restart of every node each takes its own tiles, which were balanced by their loads.
@@ -72,7 +76,8 @@ partition::Edits deal_lost(const Placement& before, const std::map<NodeId, TileL
     loads[tile] = {static_cast<uint64_t>(total.stored) / known + 1, total.arriving / known};
   }
   const Placement held = before.edited(edits);
-  const Placement dealt = held.edited(partition::assign_lost(held, loads, lost, workers, strategy));
+  const Placement dealt =
+      held.edited(partition::assign_lost(held, loads, lost, workers, strategy, weights));
 
   // An owner's neighbouring tiles share a list of keys in the checkpoints, which whoever adopts one
   // must read whole. The tiles count alike, so each heir takes its number of them in a row.

@@ -30,6 +30,7 @@ RecoveryPlan plan_recovery(const Attempt& attempt, Team& team, const partition::
 partition::Edits deal_lost(const partition::Placement& before,
                            const std::map<NodeId, TileLoads>& survivors,
                            std::span<const NodeId> workers, partition::Strategy strategy,
-                           const std::map<size_t, NodeId>& claimed = {});
+                           const std::map<size_t, NodeId>& claimed = {},
+                           const partition::Weights& weights = {});
 
 }  // namespace tidecp::engine

@@ -87,6 +87,28 @@ TEST_P(Balancing, AnEmptyNodeIsFilledWithinTheBudget) {
   EXPECT_LE(moved, 36);
 }
 
+TEST_P(Balancing, RandomWeightsAreFollowed) {
+  std::mt19937_64 random(2);
+  for (int trial = 0; trial < 100; ++trial) {
+    const std::vector<NodeId> workers = first_nodes(2 + random() % 47);
+    Weights weights;
+    double sum = 0;
+    for (const NodeId node : workers) sum += weights.percent[node] = 13 + random() % 138;
+    Placement placement = Placement::even(workers, 100);
+    const std::vector<TileLoad> loads(placement.size(), {100'000, 1000});
+    for (Edits edits;
+         !(edits = rebalance(placement, loads, workers, GetParam(), 1'000'000, weights)).empty();) {
+      placement = placement.edited(edits);
+    }
+    auto tiles = count_by_owner(Placement().edits_to(placement));
+    for (const NodeId node : workers) {
+      const double due = weights.percent[node] / sum * placement.size();
+      EXPECT_LE(tiles[node], due + 5) << trial;
+      EXPECT_GE(tiles[node], due - 12) << trial;
+    }
+  }
+}
+
 TEST_P(Balancing, RandomLoadsSettleWithEveryTileOnAWorker) {
   std::mt19937_64 random(1);
   for (int trial = 0; trial < 300; ++trial) {

@@ -195,7 +195,6 @@ std::optional<ledger::Record> Supervisor::decide() {
   if (auto sizing = next_sizing(state_, reports_)) return sizing;
   if (auto widening = next_widening()) return widening;
   if (auto attempt = next_attempt()) return attempt;
-  if (auto relief = next_relief()) return relief;
   return next_refusal();
 }
 
@@ -460,19 +459,6 @@ void Supervisor::step_down() {
   spdlog::warn("stepping down, in case another leader reaches more nodes");
   fruitless_attempts_ = 0;
   ledger_.consensus().resign();
-}
-
-std::optional<ledger::Relieve> Supervisor::next_relief() const {
-  using enum ledger::Relief;
-  for (const NodeId node : *state_.work.workers) {
-    const ledger::Member* member = state_.roster.find(node);
-    const ledger::Relief relief = suspicion_.should_shed(node) ? kSlow : kNone;
-    if (member == nullptr || state_.is_stopping(node) || state_.relief_of(node) == relief) continue;
-    relief == kSlow ? spdlog::warn("node {} is slow, so it sheds some tiles", node)
-                    : spdlog::info("node {} keeps pace again", node);
-    return ledger::Relieve{node, member->boot, relief};
-  }
-  return std::nullopt;
 }
 
 std::optional<ledger::Retain> Supervisor::next_retention() const {

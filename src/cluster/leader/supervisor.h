@@ -47,7 +47,6 @@ class Supervisor {
   bool hand_over();
   void step_down();
 
-  std::optional<ledger::Relieve> next_relief() const;
   std::optional<ledger::Retain> next_retention() const;
   std::optional<ledger::ModelAll> next_widening();
   std::optional<ledger::Record> next_refusal() const;

@@ -18,11 +18,7 @@ constexpr int kAccuserBlame = 2;
 constexpr double kSlowRatio = 4;
 constexpr Duration kSlowRound = 1s;
 
-// After so many slow windows in a row a node sheds tiles, and then is barred. One that keeps pace
-// only while it has few tiles would shed and be filled by turns, so it is barred as well.
-constexpr int kWindowsToShed = 2;
-constexpr int kWindowsToBar = 5;
-constexpr int kSheddingsToBar = 3;
+constexpr int kWindowsToBar = 5;  // Slow ones, in a row.
 
 // In a large cluster a few writers route every entry, which is work and not slowness.
 constexpr uint64_t kRoutedPerApplied = 5;
@@ -130,12 +126,6 @@ Time Suspicion::barred_until(NodeId node) const {
   return history == nodes_.end() ? Time() : history->second.barred_until;
 }
 
-bool Suspicion::should_shed(NodeId node) const {
-  const auto history = nodes_.find(node);
-  return (history != nodes_.end() && history->second.slow_windows >= kWindowsToShed) ||
-         (stall_ && stall_->laggard == node);
-}
-
 bool Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations,
                                   Time now) {
   std::map<NodeId, int> blame;
@@ -189,9 +179,8 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
                         busy[i] > rounds[i] * kSlowRound;
       if (lags || slow) {
         note_slow_window(seen[i], now - window_start_, now);
-      } else if (busy[i] > 0s || should_shed(seen[i])) {
-        // A round longer than a window shows only in the window in which it ends. But a cluster
-        // that has become idle must not go on draining the node.
+      } else if (busy[i] > 0s) {
+        // A round longer than a window shows only in the window in which it ends.
         nodes_[seen[i]].slow_windows = 0;
       }
     }
@@ -201,13 +190,8 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
 }
 
 void Suspicion::note_slow_window(NodeId node, Duration window, Time now) {
-  History& history = nodes_[node];
-  if (++history.slow_windows == kWindowsToShed) {
-    if (now - std::exchange(history.shed_at, now) > 10 * kMemory) history.sheddings = 0;
-    ++history.sheddings;
-  }
-  const int windows = history.sheddings >= kSheddingsToBar ? kWindowsToShed : kWindowsToBar;
-  if (history.slow_windows >= windows && history.slow_windows * window > rebuilding_time_(node)) {
+  const int windows = ++nodes_[node].slow_windows;
+  if (windows >= kWindowsToBar && windows * window > rebuilding_time_(node)) {
     bar(node, "is much slower than the others", now);
   }
 }
@@ -235,9 +219,6 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   // Only work shows whether a barred node has recovered, so its return is watched closely.
   const Time returned_at = barred_until(node);
   const bool relapsed = returned_at != Time() && returned_at < now && now < returned_at + kMemory;
-  // Shedding loses no work, so it comes first.
-  if ((relapsed || length >= kStallSilences * silence / 2) && !reports.at(node).recovering)
-    stall_->laggard = node;
   if (!is_overdue && !relapsed) return;
   // The others would do again all that they have done since the last version.
   const Lead whole = find_lead(stall_->at_start, reports, workers, tiles);

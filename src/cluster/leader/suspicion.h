@@ -49,9 +49,6 @@ class Suspicion {
   Time barred_until(NodeId node) const;
   Duration rebuilding_time(NodeId node) const { return rebuilding_time_(node); }
 
-  // A slow node first sheds tiles, which takes no new attempt. It is barred if that does not help.
-  bool should_shed(NodeId node) const;
-
   // An attempt broke with these (accuser, suspect) pairs. Either side of a bad link may be at
   // fault, so the node most often involved is barred, but only if it happens twice. Returns
   // whether one was.
@@ -77,15 +74,12 @@ class Suspicion {
     Reports at_start;
     Time window_start;
     Reports at_window_start;
-    std::optional<NodeId> laggard;  // It kept the others waiting in the last window.
   };
 
   struct History {
     int blame = 0;
     Time blamed_at;
     int slow_windows = 0;
-    int sheddings = 0;
-    Time shed_at;
     Report at_window_start;
     int bars = 0;
     Time barred_until;

@@ -27,10 +27,9 @@ class SuspicionTest : public testing::Test {
     }
   }
 
-  // It sheds tiles first, and is barred if that does not help.
   void expect_only_node_1_is_slow(absl::FunctionRef<void(NodeId, Report&)> work) {
     pass(18, false, work);
-    for (const NodeId node : workers_) EXPECT_EQ(suspicion_.should_shed(node), node == 1) << node;
+    EXPECT_TRUE(barred().empty());
     pass(10, false, work);
     EXPECT_EQ(barred(), std::vector<NodeId>{1});
   }
@@ -105,16 +104,13 @@ TEST_F(SuspicionTest, ANodeThatMakesRoundsLongIsBarredUnlessItHasMoreEntries) {
   });
 }
 
-TEST_F(SuspicionTest, ANodeThatIsBrieflySlowShedsTilesAndIsBarredOnlyTheThirdTime) {
+TEST_F(SuspicionTest, ANodeThatIsBrieflySlowIsNotBarred) {
   for (int time = 1; time <= 3; ++time) {
     pass(10, false, [](NodeId, Report& report) { report.busy_time += 10ms; });
-    EXPECT_FALSE(suspicion_.should_shed(1));
-    EXPECT_TRUE(barred().empty());
     pass(15, false,
          [](NodeId node, Report& report) { report.busy_time += node == 1 ? 900ms : 10ms; });
-    EXPECT_EQ(suspicion_.should_shed(1), time < 3);
+    EXPECT_TRUE(barred().empty());
   }
-  EXPECT_EQ(barred(), std::vector<NodeId>{1});
 }
 
 TEST_F(SuspicionTest, AWriterThatRoutesForManyIsNotSlow) {
@@ -168,7 +164,6 @@ TEST_F(SuspicionTest, NodesWithFewOrNoTilesMakeNoOtherLookSlow) {
       if (tiles_.contains(node)) report.team_work_time += 12ms * static_cast<int>(tiles_.at(node));
     });
     EXPECT_TRUE(barred().empty());
-    for (const NodeId node : workers_) EXPECT_FALSE(suspicion_.should_shed(node)) << node;
     pass(1, false, [](NodeId, Report&) {});
   }
 }
@@ -192,21 +187,18 @@ TEST_F(SuspicionTest, TheLastToEndALongRecoveryIsAwaitedUntilItHasCostAsMuchAgai
   };
   pass(100, true, straggle);
   EXPECT_TRUE(barred().empty());
-  EXPECT_FALSE(suspicion_.should_shed(4));
   pass(24, true, straggle);
   EXPECT_EQ(barred(), std::vector<NodeId>{4});
 }
 
-TEST_F(SuspicionTest, ANodeThatStallsTheOthersShedsUntilRebuildingItsTilesIsCheaper) {
+TEST_F(SuspicionTest, ANodeThatStallsTheOthersStaysUntilRebuildingItsTilesIsCheaper) {
   rebuilding_ = 60s;
   const auto work = [](NodeId node, Report& report) {
     report.team_work_time += node == 4 ? 900ms : 10ms;
   };
   pass(50, true, work);
   EXPECT_TRUE(barred().empty());
-  EXPECT_TRUE(suspicion_.should_shed(4));
   pass(1, false, work);
-  EXPECT_FALSE(suspicion_.should_shed(4));
   pass(80, true, work);
   EXPECT_EQ(barred(), std::vector<NodeId>{4});
 }
@@ -219,7 +211,6 @@ TEST_F(SuspicionTest, ALargeNodeThatIsOftenBrieflySlowKeepsItsTiles) {
   for (int time = 0; time < 5; ++time) {
     pass(10, false, [](NodeId, Report& report) { report.busy_time += 10ms; });
     pass(40, false, slow);
-    EXPECT_TRUE(suspicion_.should_shed(1));
     EXPECT_TRUE(barred().empty());
   }
   pass(32, false, slow);

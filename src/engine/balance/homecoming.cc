@@ -42,7 +42,8 @@ partition::Edits bring_home(const partition::Placement& placement,
     }
     const uint64_t cells = loads[tile].stored;
     uint64_t& so_far = received[*home];
-    const bool overfills = stored[*home] + so_far + cells / 2.0 > aim.mean_cells;
+    const bool overfills =
+        stored[*home] + so_far + cells / 2.0 > aim.mean_cells * aim.weights.of(*home);
     if (overfills || (so_far > 0 && so_far + cells > aim.move_cells)) continue;
     so_far += cells;
     edits.push_back({placement.range(tile).first, home});

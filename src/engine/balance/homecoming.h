@@ -16,6 +16,7 @@ struct Homecoming {
   std::vector<NodeId> returning;  // They ascend.
   uint64_t move_cells = 0;        // The most that one should receive, unless that is one tile.
   double mean_cells = 0;          // One that has so many takes no more.
+  partition::Weights weights;     // They scale that mean.
 };
 
 // One step of moves to the tiles' homes. There are none once the returning nodes have all that they

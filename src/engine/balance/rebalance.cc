@@ -166,13 +166,16 @@ partition::Edits plan_homecoming(const Placement& placement, const TileLoads& lo
                                  partition::Strategy strategy) {
   if (aim.returning.empty()) return {};
   const auto homes = homes_of(placement, aim.checkpoints);
-  const double mean = total_load(loads).stored / aim.hosts.size();
+  double weight = 0;
+  for (const NodeId host : aim.hosts) weight += aim.weights.of(host);
+  const double mean = total_load(loads).stored / weight;
   partition::Edits moves =
-      bring_home(placement, loads, homes, {aim.returning, aim.move_cells, mean});
+      bring_home(placement, loads, homes, {aim.returning, aim.move_cells, mean, aim.weights});
   if (moves.empty()) return moves;
-  const Placement later =
-      placement.edited(bring_home(placement, loads, homes, {aim.returning, UINT64_MAX, mean}));
-  for (const auto& edit : partition::rebalance(later, loads, aim.hosts, strategy, aim.move_cells)) {
+  const Placement later = placement.edited(
+      bring_home(placement, loads, homes, {aim.returning, UINT64_MAX, mean, aim.weights}));
+  for (const auto& edit :
+       partition::rebalance(later, loads, aim.hosts, strategy, aim.move_cells, aim.weights)) {
     if (!std::ranges::binary_search(aim.hosts, later.owner_at(edit.first))) moves.push_back(edit);
   }
   return moves;
@@ -247,8 +250,8 @@ Rebalanced rebalance(Team& team, const Options& options, const partition::Limits
   if (team.is_root()) moves = plan_homecoming(*share.placement, loads, aim, options.strategy);
   const bool brought_home = !moves.empty();
   if (team.is_root() && !brought_home) {
-    moves =
-        partition::rebalance(*share.placement, loads, aim.hosts, options.strategy, aim.move_cells);
+    moves = partition::rebalance(*share.placement, loads, aim.hosts, options.strategy,
+                                 aim.move_cells, aim.weights);
   }
   moves = team.agree(moves);
   if (moves.empty()) return {std::move(share), !reshapes.empty()};

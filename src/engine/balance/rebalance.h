@@ -28,6 +28,7 @@ struct Aim {
   bool is_lending = false;    // A node stops, and will probably take its tiles back.
   std::vector<NodeId> returning;  // The hosts that first take the tiles whose files they wrote,
   std::vector<ledger::Saved> checkpoints;  // as these say.
+  partition::Weights weights;
 };
 
 struct Rebalanced {

@@ -23,14 +23,13 @@ constexpr double kSlightEntries = 1000;
 constexpr double kEvenlyStored = 0.05;
 constexpr Duration kSparseRest = 30s;
 
-// A host with less than this share of the mean is still being filled.
+// A host with less than this much of its share is still being filled. A slow one is still being
+// relieved while it has this much of the mean above its share.
 constexpr double kFilled = 0.75;
+constexpr double kLeastExcess = 0.15;
 
-// Emptying or filling a node takes this many steps, however large it is. A slow one is emptied more
-// gently, so that it still has most of its tiles if it soon recovers.
+// Emptying or filling a node takes this many steps, however large it is.
 constexpr double kStepsToEmpty = 8;
-constexpr double kStepsToShed = 16;
-constexpr Duration kShedRest = 2s;
 
 // Sealed cells are not sent, but each step binds all the labels of their files. So they take fewer.
 constexpr double kStepsForFiles = 2;
@@ -57,7 +56,8 @@ std::optional<partition::Limits> RebalanceSchedule::take_start(std::span<const T
   const auto limits = running_ ? std::nullopt : wanted(tallies);
   if (!limits) return std::nullopt;
   running_ = settled_ = true;
-  aim_ = {hosts(), move_cells(tallies), any_is(ledger::Relief::kStopping)};
+  aim_ = {hosts(), move_cells(tallies), is_any_stopping()};
+  aim_.weights = weights();
   for (size_t seat = 0; seat < tallies.size(); ++seat) {
     if (tallies[seat].tiles == 0) returning_.insert((*attempt_.workers)[seat]);
   }
@@ -75,13 +75,14 @@ bool RebalanceSchedule::must_finish(bool done) const {
 
 bool RebalanceSchedule::is_filling_a_host(std::span<const Tally> tallies) const {
   return (running_ || continuing_ || wanted(tallies)) &&
-         (!returning_.empty() || filled_hosts(tallies) != hosts());
+         (!returning_.empty() || filled_hosts(tallies) != hosts() || is_reweighing(tallies));
 }
 
 std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally> tallies) const {
   if (tallies.empty() || attempt_.env().now() < next_) return std::nullopt;
   const std::vector<NodeId> staying = hosts();
-  if (settled_ && staying == aim_.hosts) return std::nullopt;
+  const bool has_same_aim = staying == aim_.hosts && weights() == aim_.weights;
+  if (settled_ && has_same_aim) return std::nullopt;
 
   partition::Load total;
   partition::Load largest;
@@ -103,16 +104,19 @@ std::optional<partition::Limits> RebalanceSchedule::wanted(std::span<const Tally
   const bool is_slight =
       total.stored >= kFewCells &&
       change < std::min(kSlightShare * total.stored, kSlightEntries * tallies.size());
-  if (is_slight && !draining && !continuing_ && staying == aim_.hosts) return std::nullopt;
-  const auto is_even = [mean = total.stored / staying.size()](const partition::Load& load) {
-    return std::abs(load.stored - mean) <= kEvenlyStored * mean;
+  if (is_slight && !draining && !continuing_ && has_same_aim) return std::nullopt;
+  const std::vector<double> shares = weights().shares(staying);
+  const auto is_even = [&, mean = total.stored / staying.size()](size_t host) {
+    return std::abs(totals[host].stored - shares[host] * mean) <= kEvenlyStored * mean;
   };
   if (attempt_.site.rpc.topology().is_sparse(tallies.size()) && !draining &&
-      attempt_.env().now() < finished_at_ + kSparseRest && std::ranges::all_of(totals, is_even)) {
+      attempt_.env().now() < finished_at_ + kSparseRest &&
+      std::ranges::all_of(std::views::iota(size_t{0}, totals.size()), is_even)) {
     return std::nullopt;
   }
   const auto limits = partition::limits(total, staying.size(), attempt_.site.options.strategy);
-  const bool needed = draining || needs_split(largest, limits) || !partition::is_balanced(totals) ||
+  const bool needed = draining || needs_split(largest, limits) ||
+                      !partition::is_balanced(totals, shares) ||
                       partition::is_crowded(count_tiles(tallies), tiles_, staying.size());
   return needed || continuing_ ? std::optional(limits) : std::nullopt;
 }
@@ -128,7 +132,7 @@ partition::Edits RebalanceSchedule::spread_for(const Share& share, ledger::Strip
   const Time began = attempt_.env().now();
   const partition::Forecast coming = forecast(attempt_, share, through, tallies);
   if (is_wide_load_) note_spread(attempt_.env().now() - began);
-  return partition::spread(*share.placement, coming, filled_hosts(tallies), strategy);
+  return partition::spread(*share.placement, coming, filled_hosts(tallies), strategy, weights());
 }
 
 void RebalanceSchedule::note_load(bool is_load) {
@@ -143,9 +147,11 @@ int RebalanceSchedule::time_per_delay() const { return is_wide_load_ ? 16 : 3; }
 // heavy, with all their cells, while the round waits.
 std::vector<NodeId> RebalanceSchedule::filled_hosts(std::span<const Tally> tallies) const {
   const double mean = mean_stored(tallies);
+  const std::vector<double> shares = weights().shares(*attempt_.workers);
   std::vector<NodeId> filled = hosts();
   for (size_t seat = 0; seat < tallies.size() && filled.size() > 1; ++seat) {
-    if (tallies[seat].load.stored < kFilled * mean) std::erase(filled, (*attempt_.workers)[seat]);
+    if (tallies[seat].load.stored < kFilled * shares[seat] * mean)
+      std::erase(filled, (*attempt_.workers)[seat]);
   }
   return filled;
 }
@@ -160,7 +166,6 @@ void RebalanceSchedule::note_finish(const Rebalanced& step, Duration hand_over_t
   if (!step.brought_home) returning_.clear();
   const Time now = attempt_.env().now();
   next_ = now + (changed ? (time_per_delay() - 1) * hand_over_took : 1s + 2 * (now - started_at_));
-  if (is_only_shedding()) next_ = std::max(next_, now + kShedRest);
   finished_at_ = now;
   running_ = false;
   continuing_ = changed;
@@ -173,33 +178,42 @@ void RebalanceSchedule::note_tiles(std::span<const Tally> tallies) {
 
 uint64_t RebalanceSchedule::move_cells(std::span<const Tally> tallies) const {
   const double mean = mean_stored(tallies);
-  if (is_only_shedding()) return mean / kStepsToShed;
-  const bool all_filled = returning_.empty() && filled_hosts(tallies).size() == tallies.size();
+  const bool all_filled = returning_.empty() && filled_hosts(tallies).size() == tallies.size() &&
+                          !is_reweighing(tallies);
   double unsealed = 0;
   for (const Tally& tally : tallies)
     unsealed += static_cast<double>(tally.unsealed) / tallies.size();
   const double steps =
       std::lerp(kStepsForFiles, kStepsToEmpty, std::min(unsealed / std::max(mean, 1.0), 1.0));
   const double usual = attempt_.site.options.rebalance_cells;
-  const double most = any_is(ledger::Relief::kStopping) ? HUGE_VAL : kLargestFilling * usual;
+  const double most = is_any_stopping() ? HUGE_VAL : kLargestFilling * usual;
   return all_filled ? usual : std::clamp(mean / steps, usual, most);
 }
 
-bool RebalanceSchedule::any_is(ledger::Relief relief) const {
-  return std::ranges::any_of(
-      *attempt_.workers, [&](NodeId node) { return attempt_.state().relief_of(node) == relief; });
+const partition::Weights& RebalanceSchedule::weights() const {
+  return attempt_.state().weights.current;
 }
 
-bool RebalanceSchedule::is_only_shedding() const {
-  return any_is(ledger::Relief::kSlow) && !any_is(ledger::Relief::kStopping);
+bool RebalanceSchedule::is_any_stopping() const {
+  return std::ranges::any_of(*attempt_.workers,
+                             [this](NodeId node) { return attempt_.state().is_stopping(node); });
+}
+
+// Whether a worker still holds far more than its weight calls for.
+bool RebalanceSchedule::is_reweighing(std::span<const Tally> tallies) const {
+  if (weights().percent.empty()) return false;
+  const double mean = mean_stored(tallies);
+  const std::vector<double> shares = weights().shares(*attempt_.workers);
+  return std::ranges::any_of(std::views::iota(size_t{0}, tallies.size()), [&](size_t seat) {
+    return shares[seat] < 1 && tallies[seat].load.stored > (shares[seat] + kLeastExcess) * mean;
+  });
 }
 
 std::vector<NodeId> RebalanceSchedule::hosts() const {
   std::vector<NodeId> staying;
   std::ranges::copy_if(*attempt_.heirs, std::back_inserter(staying), [&](NodeId node) {
     const ledger::Member* member = attempt_.state().roster.find(node);
-    return member != nullptr && !member->leaving &&
-           attempt_.state().relief_of(node) == ledger::Relief::kNone;
+    return member != nullptr && !member->leaving && !attempt_.state().is_stopping(node);
   });
   return staying.empty() ? *attempt_.heirs : staying;
 }

@@ -16,8 +16,8 @@ class RebalanceSchedule {
   // Whether one is running, and is `done` or has fallen so far behind that the rounds wait for it.
   bool must_finish(bool done) const;
 
-  // Whether a host lacks much of its share, or some of its own tiles,
-  // and tiles are moving or about to.
+  // Whether a host is far from its share, or lacks some of its own tiles, and tiles are moving or
+  // about to.
   bool is_filling_a_host(std::span<const Tally> tallies) const;
 
   bool is_emptying_a_host() const { return running_ && aim_.is_lending; }
@@ -41,8 +41,9 @@ class RebalanceSchedule {
  private:
   // The workers that should own tiles.
   std::vector<NodeId> hosts() const;
-  bool any_is(ledger::Relief relief) const;
-  bool is_only_shedding() const;
+  const partition::Weights& weights() const;
+  bool is_any_stopping() const;
+  bool is_reweighing(std::span<const Tally> tallies) const;
   int time_per_delay() const;
   uint64_t move_cells(std::span<const Tally> tallies) const;
   std::optional<partition::Limits> wanted(std::span<const Tally> tallies) const;

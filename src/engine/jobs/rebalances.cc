@@ -25,6 +25,7 @@ void Rebalances::plan_with_round(Plan& plan) {
 void Rebalances::note_tallies(std::span<const Tally> before, std::span<const Tally> now) {
   const auto digest = [](const Tally& tally) { return tally.cells.digest; };
   if (!std::ranges::equal(before, now, {}, digest, digest)) schedule_.note_change();
+  speeds_.note(now);
 }
 
 bool Rebalances::before_round(const Step& /*step*/) {

@@ -3,6 +3,7 @@
 #include "engine/balance/hand_over.h"
 #include "engine/balance/rebalance.h"
 #include "engine/balance/rebalance_schedule.h"
+#include "engine/balance/speed_watch.h"
 #include "engine/jobs/worker_state.h"
 #include "engine/scheduler/job_kind.h"
 
@@ -37,6 +38,7 @@ class Rebalances : public CommandedJob<RebalanceCommand> {
 
   WorkerState& worker_;
   RebalanceSchedule schedule_ GUARDED{worker_.attempt};
+  SpeedWatch speeds_ GUARDED{worker_.attempt};
   bool has_finished_ = false;  // In the last step.
   std::optional<Job<Rebalanced>> job_;
   std::optional<HandOver> hand_over_;  // Of that job.

@@ -227,7 +227,7 @@ TEST_F(Restarts, AHandOverGoesOnWhenAnotherNodeCrashesInIt) {
   for (const NodeId node : {leader, stopping}) cluster().start(node);
 }
 
-TEST_F(Restarts, ANodeThatIsBrieflySlowShedsLoadAndStaysAtWork) {
+TEST_F(Restarts, ANodeThatIsBrieflySlowStaysAtWork) {
   Plan plan = calm_plan(5);
   plan.options.engine.first_tiles_per_node = 16;
   found(plan);
@@ -236,10 +236,9 @@ TEST_F(Restarts, ANodeThatIsBrieflySlowShedsLoadAndStaysAtWork) {
   const NodeId slow = (cluster().leader().value() + 1) % 5;
   const size_t tiles = state().tiles_of(slow);
   cluster().machine(slow).set_slowness(300);
-  const auto is_relieved = [&] { return state().relief_of(slow) == ledger::Relief::kSlow; };
-  ASSERT_TRUE(world().run_until(is_relieved, 30s));
+  world().run_for(12s);
   cluster().machine(slow).set_slowness(1);
-  ASSERT_TRUE(world().run_until([&] { return !is_relieved(); }, 15s));
+  world().run_for(15s);
   EXPECT_EQ(state().work.attempt, attempt);
   EXPECT_GT(state().tiles_of(slow), tiles / 2);
 }

@@ -42,8 +42,6 @@ class Stalls : public Scenario {
     ASSERT_GT(world().now() - began, 30s);
   }
 
-  uint64_t sheddings() { return cluster().marks()["node is slow, so it sheds some tiles"]; }
-
   std::optional<Error> put(uint64_t seq, uint64_t count, double flows = 1) {
     tensor::Entries entries(flows::kFlowModes);
     for (uint64_t i = 0; i < count; ++i) {
@@ -139,13 +137,12 @@ TEST_F(Stalls, ASlowNodeLosesItsWorkThoughItAloneHoldsABatch) {
 
 TEST_F(Stalls, OfTwoWorkersThatAreStarvedAlikeNeitherIsCalledSlow) {
   ASSERT_NO_FATAL_FAILURE(await_a_refresh_on_two_workers(4000, 4000));
-  EXPECT_EQ(sheddings(), 0);
+  EXPECT_TRUE(state().weights.current.percent.empty());
   EXPECT_EQ(cluster().marks()["node keeps all others waiting, so it gets no tiles for s"], 0);
 }
 
 TEST_F(Stalls, AWorkerThatIsFarSlowerThanItsOnlyPeerTheRootIsCalledSlow) {
   ASSERT_NO_FATAL_FAILURE(await_a_refresh_on_two_workers(200, 4000));
-  EXPECT_GT(sheddings(), 0);
   EXPECT_GT(cluster().marks()["node keeps all others waiting, so it gets no tiles for s"], 0);
 }
 

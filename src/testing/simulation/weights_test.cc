@@ -1,0 +1,75 @@
+// Uneven shares, through failures. Storing entries takes no simulated time, so the weights are
+// given.
+
+#include "testing/simulation/scenario_test.h"
+
+namespace tidecp::simulation {
+namespace {
+
+class Weights : public Scenario {
+ protected:
+  void load() {
+    Plan plan = calm_plan(5);
+    plan.options.engine.first_tiles_per_node = 32;
+    found(plan);
+    tensor::Entries entries(flows::kFlowModes);
+    for (uint64_t i = 0; i < 100'000; ++i) {
+      entries.append({Key{0, i % 5000}, Key{0, i / 5000}, Key{0, 80}, {0, 499'010ULL * 3600}}, 1);
+    }
+    ASSERT_FALSE(cluster().ask(0, [&](node::Node& node) { node.batches().put("p", 0, entries); }));
+    ASSERT_TRUE(await_shares({1, 1, 1, 1, 1}));
+  }
+
+  void weigh(const partition::Weights& weights) {
+    ASSERT_FALSE(cluster().ask(
+        0, [&](node::Node& node) { node.ledger().propose(ledger::Reweigh{weights}); }));
+  }
+
+  // By the positions that each node owns in the latest version, since the sources hash evenly.
+  bool await_shares(const std::vector<double>& shares) {
+    const auto is_reached = [&] {
+      if (state().latest()->figures.nonzeros < 100'000) return false;
+      const partition::Placement& placement = *state().latest()->placement;
+      std::vector<double> owned(shares.size());
+      for (size_t tile = 0; tile < placement.size(); ++tile) {
+        const Range range = placement.range(tile);
+        owned[placement.owner(tile)] += std::ldexp(range.last - range.first, -64) * shares.size();
+      }
+      return std::ranges::equal(owned, shares, [](double has, double due) {
+        return has < due + 0.15 && has > due - 0.25;
+      });
+    };
+    return world().run_until(is_reached, 2min, 100ms);
+  }
+
+  void TearDown() override {}  // The clients' record lacks that batch.
+};
+
+TEST_F(Weights, AreFollowedThroughALossAndARestartOfAll) {
+  ASSERT_NO_FATAL_FAILURE(load());
+  const uint64_t digest = state().latest()->figures.cell_digest;
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  weigh({{{0, 25}, {1, 150}, {2, 125}}});
+  ASSERT_TRUE(await_shares({0.25, 1.5, 1.25, 1, 1}));
+  EXPECT_EQ(state().work.attempt, attempt);
+
+  cluster().stop(1);
+  ASSERT_TRUE(await_shares({0.25 / 0.7, 0, 1.25 / 0.7, 1 / 0.7, 1 / 0.7}));
+  cluster().start(1);
+  ASSERT_TRUE(await_shares({0.25, 1.5, 1.25, 1, 1}));
+
+  world().run_for(1min);
+  const partition::Placement before = *state().latest()->placement;
+  for (NodeId node = 0; node < 5; ++node) cluster().stop(node);
+  for (NodeId node = 0; node < 5; ++node) cluster().start(node);
+  world().run_for(1min);
+  ASSERT_EQ(state().latest()->attempt, state().work.attempt);
+  EXPECT_EQ(*state().latest()->placement, before);
+
+  weigh({});
+  ASSERT_TRUE(await_shares({1, 1, 1, 1, 1}));
+  EXPECT_EQ(state().latest()->figures.cell_digest, digest);
+}
+
+}  // namespace
+}  // namespace tidecp::simulation
