@@ -18,10 +18,9 @@ constexpr int kMostStretches = 16;
 constexpr double kFastestLearning = 1.0 / 6;
 constexpr double kLargestSurprise = 4;
 
-// Machines within this ratio of the median one count as equal to it, and uneven weights are taken
-// only for what they save beyond the second.
-constexpr double kAlike = 1.1;
-constexpr double kLeastGain = 1.15;
+// New weights count only for what they gain beyond this ratio. Even ones are left less readily.
+constexpr double kLeastGain = 1.1;
+constexpr double kLeastGainOverEven = 1.3;
 
 // A slow worker keeps enough to show when it has recovered. No worker's part is much larger than an
 // even one, since its failure costs that much more, and a load may not have shown its size yet.
@@ -33,9 +32,11 @@ constexpr double kMostShare = 1.5;
 constexpr double kFilled = 0.8;
 constexpr double kOverfilled = 0.9;
 
-// See journal/arriving-balance.md.
+// Saves, surveys and refreshes also grow with a share, and with them it takes at least so many
+// times the work that is measured.
+constexpr double kWorkPerMeasured = 4;
 constexpr double kSecondsToMoveCell = 250e-9;
-constexpr double kSecondsToMoveAny = 0.5;
+constexpr double kSecondsToMoveAny = 2;
 
 double median_of_positive(std::vector<double> values) {
   std::erase(values, 0);
@@ -45,11 +46,12 @@ double median_of_positive(std::vector<double> values) {
   return *middle;
 }
 
-// When the last worker is done, if the median one would take 1 for an even part.
-double longest(std::span<const double> shares, std::span<const double> slowness) {
-  double most = 0;
-  for (size_t i = 0; i < shares.size(); ++i) most = std::max(most, shares[i] * slowness[i]);
-  return most;
+// The worker that is done last, and when, if the median one would take 1 for an even part.
+std::pair<double, size_t> last_done(std::span<const double> shares,
+                                    std::span<const double> slowness) {
+  std::pair<double, size_t> last;
+  for (size_t i = 0; i < shares.size(); ++i) last = std::max(last, {shares[i] * slowness[i], i});
+  return last;
 }
 
 double mean_cells(std::span<const Holding> holdings) {
@@ -76,22 +78,20 @@ std::optional<Weights> Speeds::note(std::span<const Effort> efforts,
   const size_t size = workers_.size();
   check(efforts.size() == size && holdings.size() == size, "each worker is measured");
   std::vector<double> measured(size);
-  double work = 0;
-  for (size_t i = 0; i < size; ++i) {
-    if (efforts[i].work > 0) measured[i] = to_seconds(efforts[i].time) / efforts[i].work;
-    work += efforts[i].work;
-  }
-  const double usual = median_of_positive(measured);
-  if (usual == 0) return std::nullopt;
-  for (double& slowness : measured) slowness /= usual;
-  const double seconds = usual * work / size;
+  const double seconds = measure(efforts, measured);
+  if (seconds == 0) return std::nullopt;
 
-  // The weights are judged by a measurement that had no part in them, so chance earns nothing.
+  // The worker that is believed to be last is judged by its new time, so chance earns nothing.
   const Weights best = best_weights(holdings);
   const std::vector<double> now = present.shares(workers_);
   const std::vector<double> then = best.shares(workers_);
-  const double saved = longest(now, measured) - kLeastGain * longest(then, measured);
-  saved_seconds_ = std::max(saved_seconds_ + seconds * saved, 0.0);
+  const auto [if_kept, last] = last_done(now, slowness_);
+  const double if_best = last_done(then, slowness_).first;
+  const bool are_needless =
+      std::ranges::max(slowness_) <= std::min(if_kept, kLeastGainOverEven * if_best);
+  const double least_gain = present.percent.empty() ? kLeastGainOverEven : kLeastGain;
+  const double saved = now[last] * measured[last] - least_gain * if_best;
+  saved_seconds_ = std::max(saved_seconds_ + kWorkPerMeasured * seconds * saved, 0.0);
 
   // The dearer it is to move a share, the longer the past that counts.
   const double mean = mean_cells(holdings);
@@ -104,23 +104,37 @@ std::optional<Weights> Speeds::note(std::span<const Effort> efforts,
     is_overfilled |= holdings[i].fullness > kOverfilled &&
                      now[i] > 1.01 * share_at(kOverfilled, holdings[i], mean);
   }
-  const double if_even = std::ranges::max(slowness_);
-  const bool are_needless =
-      if_even <= longest(now, slowness_) && if_even <= kLeastGain * longest(then, slowness_);
-  const bool pays = saved_seconds_ > kSecondsToMoveAny + kSecondsToMoveCell * moved;
+  const bool pays = if_kept > least_gain * if_best &&
+                    saved_seconds_ > kSecondsToMoveAny + kSecondsToMoveCell * moved;
   if (!are_needless && !is_overfilled && !pays) return std::nullopt;
   saved_seconds_ = 0;
   const Weights next = are_needless ? Weights() : best;
   return next.shares(workers_) != now ? std::optional(next) : std::nullopt;
 }
 
-void Speeds::learn(std::span<const double> slowness, double rate) {
-  for (size_t i = 0; i < slowness_.size(); ++i) {
-    double& believed = slowness_[i];
-    // One that has had no work would otherwise never get the chance to show its speed.
-    const double seen = slowness[i] > 0 ? slowness[i] : 1;
-    believed = std::lerp(believed, std::min(seen, kLargestSurprise * believed), rate);
+double Speeds::measure(std::span<const Effort> efforts, std::span<double> slowness) const {
+  std::vector<double> surprises;
+  double work = 0;
+  for (size_t i = 0; const Effort& effort : efforts) {
+    surprises.push_back(effort.work > 0 ? to_seconds(effort.time) / effort.work / slowness_[i] : 0);
+    work += effort.work;
+    ++i;
   }
+  const double usual = median_of_positive(surprises);
+  if (usual == 0) return 0;
+  for (size_t i = 0; double& surprise : surprises) {
+    // One that has had no work would otherwise never get the chance to show its speed.
+    surprise = surprise > 0 ? std::min(surprise / usual, kLargestSurprise) : 1 / slowness_[i];
+    ++i;
+  }
+  const double mean = std::reduce(surprises.begin(), surprises.end()) / surprises.size();
+  for (size_t i = 0; i < surprises.size(); ++i) slowness[i] = slowness_[i] * surprises[i] / mean;
+  return usual * work / efforts.size();
+}
+
+void Speeds::learn(std::span<const double> slowness, double rate) {
+  for (size_t i = 0; i < slowness_.size(); ++i)
+    slowness_[i] = std::lerp(slowness_[i], slowness[i], rate);
   const double usual = median_of_positive(slowness_);
   for (double& believed : slowness_) believed /= usual;
 }
@@ -131,14 +145,13 @@ Weights Speeds::best_weights(std::span<const Holding> holdings) const {
   const auto shares_at = [&](double time) {
     std::vector<double> shares(workers_.size());
     for (size_t i = 0; i < shares.size(); ++i) {
-      const bool is_usual = std::max(slowness_[i], 1 / slowness_[i]) < kAlike;
-      shares[i] = std::clamp(time / (is_usual ? 1 : slowness_[i]), kLeastShare,
-                             share_at(kFilled, holdings[i], mean));
+      shares[i] =
+          std::clamp(time / slowness_[i], kLeastShare, share_at(kFilled, holdings[i], mean));
     }
     return shares;
   };
   double early = 0;
-  double late = kAlike * std::ranges::max(slowness_);
+  double late = std::ranges::max(slowness_);
   while (late - early > 1e-4 * late) {
     const double time = std::midpoint(early, late);
     const std::vector<double> shares = shares_at(time);

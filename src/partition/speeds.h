@@ -32,6 +32,9 @@ class Speeds {
                               const Weights& present);
 
  private:
+  // Puts the efforts on the scale of the beliefs. Returns the seconds that the median worker takes
+  // for an even part of that work, or 0 if they tell nothing.
+  double measure(std::span<const Effort> efforts, std::span<double> slowness) const;
   void learn(std::span<const double> slowness, double rate);
   Weights best_weights(std::span<const Holding> holdings) const;
 
