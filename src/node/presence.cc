@@ -34,10 +34,7 @@ Presence::Presence(const engine::Site& site, const engine::Worker& worker, Memor
       boot_(boot),
       prober_(site.rpc, [this] { return company(); }) {
   site.log.on_damage([this](fragments::ObjectId) { damaged_ = true; });
-  site.rpc.on<leader::Bar>([this](NodeId, const leader::Bar& bar) {
-    barred_until_ = env_.now() + bar.left;
-    bars_ = bar.number;
-  });
+  site.rpc.on<leader::Bar>([this](NodeId, const leader::Bar& bar) { bars_.note(bar, env_.now()); });
   site.rpc.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
   site.reader.heed_links([this](NodeId peer) { return prober_.is_unreachable(peer); });
 }
@@ -210,7 +207,7 @@ void Presence::report_forever() {
     const leader::Report report = compose_report();
     const ledger::State& state = site_.ledger.state();
     reluctant_ = stopping_ || report.loss >= health::kSomeLoss || report.worse_linked ||
-                 env_.now() < barred_until_ ||
+                 bars_.report(env_.now()).left > 0s ||
                  leader::is_sluggish(report, state.roster.members.size());
     consensus.set_reluctant(reluctant_);
     if (site_.rpc.is_cut_off()) consensus.changed().notify();
@@ -331,7 +328,7 @@ leader::Report Presence::compose_report() {
       .unpublished_work = {worker_.restart_cost().unpublished_work()},
       .root_work_time = {site_.teams.worked_apart()},
       .breaks = {prober_.breaks()},
-      .bar = {leader::Bar{std::max(barred_until_, env_.now()) - env_.now(), bars_}}};
+      .bar = {bars_.report(env_.now())}};
   memory_.describe(report);
   return report;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/leader/report.h"
+#include "cluster/leader/suspicion.h"
 #include "engine/worker.h"
 #include "node/memory_watch.h"
 
@@ -66,8 +66,7 @@ class Presence {
   bool stopping_ = false;
   bool reluctant_ = false;  // Whether another node would lead better.
   Time refreshing_until_;
-  Time barred_until_;
-  int bars_ = 0;
+  leader::OwnBars bars_;
 };
 
 }  // namespace tidecp::node

@@ -38,7 +38,7 @@ bool is_sluggish(const Report& report, size_t nodes) {
   return report.delay.value > longest_delay(nodes) || report.storing_for.value > kLongestStoring;
 }
 
-void Setbacks::watch(Duration awaited, Time now) {
+void Setbacks::watch(Duration held_up, Time now) {
   const Duration usual_delay = allowance(roll_, &Report::delay);
   const Duration usual_storing = allowance(roll_, &Report::storing_for);
   for (const auto& [node, member] : roll_.state.roster.members) {
@@ -64,13 +64,12 @@ void Setbacks::watch(Duration awaited, Time now) {
     if (storing > kLongestStoring) {
       put_on_probation(node, "does not finish its reads or writes", now);
     } else if (delay > longest_delay(roll_.size())) {
-      // A load puts versions off by itself, so only the time for which the node was late counts.
       const Duration late_for = now - late_since_.try_emplace(node, now).first->second;
       const Duration cost = suspicion_.rebuilding_time(node);
       const Duration overdue = kOverdueSilences * silence_limit(roll_.size()) + cost;
       // In a sparse cluster a new attempt takes about that long, however small the node's share.
       const bool is_sparse = roll_.topology.is_sparse(roll_.size());
-      if (late_for >= (is_sparse ? overdue : cost) && awaited > overdue)
+      if (late_for >= (is_sparse ? overdue : cost) && held_up > overdue)
         put_on_probation(node, "answers late", now);
     }
   }

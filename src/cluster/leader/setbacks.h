@@ -16,8 +16,8 @@ class Setbacks {
   Setbacks(const Roll& roll, Suspicion& suspicion) : roll_(roll), suspicion_(suspicion) {}
 
   // Call it often. It bars a worker whose disk has stopped storing, and one whose messages are late
-  // while versions are. `awaited` is how long no version has appeared.
-  void watch(Duration awaited, Time now);
+  // while versions are. For `held_up` see Suspicion.
+  void watch(Duration held_up, Time now);
 
   // Whether it has yet to be sound for as long as such a bar lasts.
   bool keeps_out(NodeId node) const { return probations_.contains(node); }

@@ -214,21 +214,24 @@ void Supervisor::watch_workers() {
   const Time now = env_.now();
   std::vector<NodeId> in_touch = *state_.work.workers;
   std::erase_if(in_touch, [this](NodeId node) { return roll_.is_stalled(node); });
-  suspicion_.watch_pace(reports_, in_touch, ledger_.consensus().applied_index(), now);
   const std::pair awaited(state_.work.attempt, state_.next_version());
   if (awaited.second != awaited_.second || is_up_to_date(state_)) flowed_at_ = now;
+  suspicion_.watch_pace(reports_, in_touch, ledger_.consensus().applied_index(), now - flowed_at_,
+                        now);
+  const Duration held_up = suspicion_.held_up(now - flowed_at_, now);
   const bool unchanged = std::exchange(awaited_, awaited) == awaited;
   suspicion_.watch_stall(
       reports_, *state_.work.workers, [this] { return count_tiles(state_); },
       unchanged && !is_up_to_date(state_), now);
-  setbacks_.watch(now - std::max(flowed_at_, elected_at_), now);
+  setbacks_.watch(std::min(held_up, now - elected_at_), now);
 
   // A machine that keeps pausing does little work, and still delays every step. It is borne with
-  // for as long as versions flow, and then for as long as its tiles would take to rebuild.
+  // while versions flow or the others get on, and then for as long as its tiles would take to
+  // rebuild.
   starved_ = find_starved(reports_, roll_.compared_voters(), *state_.work.workers);
-  if (now - flowed_at_ < silence_limit(roll_.size())) return;
+  if (held_up < silence_limit(roll_.size())) return;
   for (const NodeId node : *state_.work.workers) {
-    if (starved_.contains(node) && !is_barred(node) && now - flowed_at_ > cost_of_losing(node)) {
+    if (starved_.contains(node) && !is_barred(node) && held_up > cost_of_losing(node)) {
       suspicion_.bar(node, "is starved of the processor", now);
     }
   }

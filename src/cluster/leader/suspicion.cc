@@ -20,12 +20,18 @@ constexpr Duration kSlowRound = 1s;
 
 constexpr int kWindowsToBar = 5;  // Slow ones, in a row.
 
+// On real machines the median worker computes for a fifth to a half of a load, and waits otherwise.
+constexpr int kMostTimePerWork = 8;
+
 // In a large cluster a few writers route every entry, which is work and not slowness.
 constexpr uint64_t kRoutedPerApplied = 5;
 constexpr int kStallSilences = 6;
 constexpr size_t kMostTilesPerPeerTile = 3;
 constexpr int kOftenLate = health::kProbeWindow / 2;
 constexpr int kSometimesLate = health::kProbeWindow / 4;
+
+// A bar that comes so long after the last begins a new row.
+Duration life_of_row(Duration first_bar) { return 10 * std::max(kMemory, first_bar); }
 
 // For any node, how far its count is above twice that of the median voter.
 auto excess_of(int Report::* count, const Reports& reports, const fragments::NodeSet& voters) {
@@ -121,6 +127,17 @@ fragments::NodeSet find_starved(const Reports& reports, const fragments::NodeSet
   return starved;
 }
 
+void OwnBars::note(const Bar& bar, Time now) {
+  number_ = bar.number;
+  barred_until_ = now + bar.left;
+  row_ends_at_ =
+      barred_until_ + life_of_row(bar.left / (1 << std::clamp(bar.number - 1, 0, kMostDoublings)));
+}
+
+Bar OwnBars::report(Time now) const {
+  return {std::max(barred_until_, now) - now, now < row_ends_at_ ? number_ : 0};
+}
+
 Time Suspicion::barred_until(NodeId node) const {
   const auto history = nodes_.find(node);
   return history == nodes_.end() ? Time() : history->second.barred_until;
@@ -151,10 +168,11 @@ bool Suspicion::weigh_accusations(std::span<const std::pair<NodeId, NodeId>> acc
 }
 
 void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> workers,
-                           uint64_t committed, Time now) {
+                           uint64_t committed, Duration awaited, Time now) {
   if (now - window_start_ < 2 * silence_limit(workers.size())) return;
   std::vector<NodeId> seen;
   std::vector<Duration> busy;
+  std::vector<Duration> worked;
   std::vector<uint64_t> entries;
   std::vector<uint64_t> rounds;
   for (const NodeId node : workers) {
@@ -164,11 +182,15 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
     if (before.boot != report->second.boot) continue;
     seen.push_back(node);
     busy.push_back(report->second.busy_time - before.busy_time);
+    worked.push_back(report->second.team_work_time - before.team_work_time);
     const uint64_t routed = report->second.entries_routed - before.entries_routed;
     entries.push_back(report->second.entries_applied - before.entries_applied +
                       routed / kRoutedPerApplied);
     rounds.push_back(std::max<uint64_t>(report->second.rounds - before.rounds, 1));
   }
+  const Duration window = now - window_start_;
+  const Duration lost = window - kMostTimePerWork * (seen.empty() ? 0s : median(worked));
+  held_up_ = std::clamp(held_up_ + lost, Duration(), awaited);
   if (!seen.empty()) {
     const Duration usual_busy = median(busy);
     const uint64_t usual_entries = median(entries);
@@ -177,8 +199,8 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
       const double load = static_cast<double>(entries[i]) / std::max<uint64_t>(usual_entries, 1);
       const bool slow = busy[i] > kSlowRatio * std::pow(std::max(load - 1, 1.0), 2) * usual_busy &&
                         busy[i] > rounds[i] * kSlowRound;
-      if (lags || slow) {
-        note_slow_window(seen[i], now - window_start_, now);
+      if ((lags || slow) && (lost > 0s || awaited < window)) {
+        note_slow_window(seen[i], window, now);
       } else if (busy[i] > 0s) {
         // A round longer than a window shows only in the window in which it ends.
         nodes_[seen[i]].slow_windows = 0;
@@ -234,6 +256,7 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
 std::optional<Bar> Suspicion::compare_bars(NodeId node, const Bar& reported, Time now) {
   const Duration known = std::max(barred_until(node), now) - now;
   constexpr Duration kSlack = kFirstBar / 2;
+  nodes_[node].reported_bars = reported.number;
   if (known > reported.left + kSlack) return Bar{known, nodes_[node].bars};
   if (known == 0s && reported.left > (reported.number == nodes_[node].bars ? kSlack : 0s)) {
     nodes_[node].barred_until = now + std::min(reported.left, kLongestBar);
@@ -245,7 +268,8 @@ std::optional<Bar> Suspicion::compare_bars(NodeId node, const Bar& reported, Tim
 Duration Suspicion::bar(NodeId node, std::string_view cause, Time now) {
   History& history = nodes_[node];
   const Duration first = kFirstBar + kRebuildingsInABar * rebuilding_time_(node);
-  if (now - history.barred_until > std::max(10 * kMemory, 10 * first)) history.bars = 0;
+  if (now - history.barred_until > life_of_row(first)) history.bars = 0;
+  history.bars = std::max(history.bars, history.reported_bars);
   const Duration length =
       std::min(first * (1 << std::min(history.bars++, kMostDoublings)), kLongestBar);
   history.barred_until = now + length;

@@ -36,6 +36,18 @@ Duration rebuilding_time(const ledger::State& state, NodeId node);
 using TileCounts = std::map<NodeId, size_t>;
 TileCounts count_tiles(const ledger::State& state);
 
+// What a node has been told of its own bars, for its reports.
+class OwnBars {
+ public:
+  void note(const Bar& bar, Time now);
+  Bar report(Time now) const;
+
+ private:
+  int number_ = 0;
+  Time barred_until_;
+  Time row_ends_at_;
+};
+
 // Finds the nodes that answer the leader and still hold the others up, because they cannot reach
 // some peer or are much slower than the rest, and bars them from attempts for a while.
 //
@@ -54,9 +66,16 @@ class Suspicion {
   // whether one was.
   bool weigh_accusations(std::span<const std::pair<NodeId, NodeId>> accusations, Time now);
 
-  // Call it often. `committed` is the leader's applied index.
+  // Call it often. `committed` is the leader's applied index, and `awaited` is how long no version
+  // has appeared.
   void watch_pace(const Reports& reports, std::span<const NodeId> workers, uint64_t committed,
-                  Time now);
+                  Duration awaited, Time now);
+
+  // How much of that time the workers have been kept from working. A load or a refresh that goes on
+  // at a usual pace puts versions off by itself, and that is no node's fault.
+  Duration held_up(Duration awaited, Time now) const {
+    return std::min(awaited, held_up_ + (now - window_start_));
+  }
 
   // Call it often too. `stalled` says that one version has been awaited since the last call.
   void watch_stall(const Reports& reports, std::span<const NodeId> workers,
@@ -82,6 +101,7 @@ class Suspicion {
     int slow_windows = 0;
     Report at_window_start;
     int bars = 0;
+    int reported_bars = 0;
     Time barred_until;
   };
 
@@ -93,6 +113,7 @@ class Suspicion {
   Time stall_barred_at_;
   int stall_doublings_ = 0;
   Time window_start_;
+  Duration held_up_{};  // Until then.
   uint64_t committed_at_window_start_ = 0;
 };
 

@@ -22,7 +22,8 @@ class SuspicionTest : public testing::Test {
     for (int second = 0; second < seconds; ++second) {
       for (const NodeId node : workers_) work(node, reports_[node]);
       now_ += 1s;
-      suspicion_.watch_pace(reports_, workers_, 0, now_);
+      awaited_ = stalled ? awaited_ + 1s : 0s;
+      suspicion_.watch_pace(reports_, workers_, 0, awaited_, now_);
       suspicion_.watch_stall(reports_, workers_, [this] { return tiles_; }, stalled, now_);
     }
   }
@@ -38,6 +39,7 @@ class SuspicionTest : public testing::Test {
   TileCounts tiles_ = {{0, 16}, {1, 16}, {2, 16}, {3, 16}, {4, 16}};
   Reports reports_;
   Duration rebuilding_{};
+  Duration awaited_{};
   Suspicion suspicion_{[this](NodeId) { return rebuilding_; }};
   Time now_{1h};
 };
@@ -76,16 +78,18 @@ TEST_F(SuspicionTest, ARepeatOffenderIsBarredAtOnceAndForLonger) {
 
 // The length of a node's second bar, over that of its first. Another leader has taken over
 // `change_after` the first began, and knows only what the node reports.
-double growth_of_bar_under_new_leader(Duration change_after) {
+double growth_of_bar_under_new_leader(Duration change_after, Duration next_after = 1min) {
   const auto no_time = [](NodeId) { return Duration(); };
   const Time began{1h};
   Suspicion old_leader(no_time);
   const Duration first = old_leader.bar(2, "is faulty", began);
-  Bar told = old_leader.compare_bars(2, {}, began).value_or(Bar());
-  told.left -= std::min(told.left, change_after);
+  OwnBars told;
+  told.note(old_leader.compare_bars(2, {}, began).value_or(Bar()), began);
   Suspicion new_leader(no_time);
-  new_leader.compare_bars(2, told, began + change_after);
-  return to_seconds(new_leader.bar(2, "is faulty", began + 1min)) / to_seconds(first);
+  for (const Time now : {began + change_after, began + next_after}) {
+    new_leader.compare_bars(2, told.report(now), now);
+  }
+  return to_seconds(new_leader.bar(2, "is faulty", began + next_after)) / to_seconds(first);
 }
 
 TEST_F(SuspicionTest, ABarDoublesThoughTheLeaderChangedDuringTheLast) {
@@ -93,8 +97,21 @@ TEST_F(SuspicionTest, ABarDoublesThoughTheLeaderChangedDuringTheLast) {
 }
 
 // journal/bugs/new_leader_forgets_the_doubling.md
-TEST_F(SuspicionTest, DISABLED_ABarDoublesThoughTheLeaderChangedAfterTheLast) {
+TEST_F(SuspicionTest, ABarDoublesThoughTheLeaderChangedAfterTheLast) {
   EXPECT_EQ(growth_of_bar_under_new_leader(30s), 2);
+  EXPECT_EQ(growth_of_bar_under_new_leader(9min, 10min), 2);
+  EXPECT_EQ(growth_of_bar_under_new_leader(9min, 11min), 1);
+}
+
+TEST_F(SuspicionTest, ALoadIsHeldUpOnlyWhileMostWorkersGetLittleDone) {
+  pass(600, true, [](NodeId node, Report& report) {
+    report.team_work_time += node == 1 ? 700ms : 200ms;
+    report.busy_time += node == 1 ? 600ms : 100ms;
+  });
+  EXPECT_TRUE(barred().empty());
+  EXPECT_LT(suspicion_.held_up(awaited_, now_), 5s);
+  pass(30, true, [](NodeId, Report& report) { report.team_work_time += 10ms; });
+  EXPECT_GT(suspicion_.held_up(awaited_, now_), 20s);
 }
 
 TEST_F(SuspicionTest, ANodeThatMakesRoundsLongIsBarredUnlessItHasMoreEntries) {

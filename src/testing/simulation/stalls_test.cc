@@ -146,6 +146,37 @@ TEST_F(Stalls, AWorkerThatIsFarSlowerThanItsOnlyPeerTheRootIsCalledSlow) {
   EXPECT_GT(cluster().marks()["node keeps all others waiting, so it gets no tiles for s"], 0);
 }
 
+// journal/slow-nodes.md, "Held up, and not merely waiting"
+TEST_F(Stalls, ALongRefreshKeepsANodeThatAnswersLate) {
+  found(5);
+  ASSERT_FALSE(put(0, 10));
+  world().run_for(10s);
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  const Version before = state().latest_version();
+  for (NodeId node = 0; node < 5; ++node) cluster().machine(node).conditions().compute = 300ms;
+  world().fabric().delay((cluster().leader().value() + 1) % 5, 250ms);
+  ASSERT_FALSE(put(1, 2000));
+  const Time began = world().now();
+  ASSERT_TRUE(world().run_until([&] { return state().latest_version() > before; }, 1h));
+  ASSERT_GT(world().now() - began, 30s);
+  EXPECT_EQ(state().work.attempt, attempt);
+}
+
+TEST_F(Stalls, NoneOfManyWorkersThatAreStarvedAlikeIsLeftOut) {
+  for (const NodeId nodes : {2, 3, 5, 9}) {
+    for (const Duration step : {100ms, 400ms, 1600ms}) {
+      found(nodes);
+      const ledger::AttemptNumber attempt = state().work.attempt;
+      const Version before = state().latest_version();
+      ASSERT_FALSE(put(0, 2000));
+      for (NodeId node = 0; node < nodes; ++node)
+        cluster().machine(node).conditions().compute = step;
+      EXPECT_TRUE(world().run_until([&] { return state().latest_version() > before; }, 1h));
+      EXPECT_EQ(state().work.attempt, attempt) << nodes << " nodes, " << to_seconds(step) << " s";
+    }
+  }
+}
+
 // journal/bugs/barred_holder_stops_versions.md
 TEST_F(Stalls, ASlowNodeThatAloneHoldsABatchCausesNoRefusal) {
   slow_down_the_only_holder(1000);
