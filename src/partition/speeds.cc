@@ -78,7 +78,7 @@ std::optional<Weights> Speeds::note(std::span<const Effort> efforts,
   const size_t size = workers_.size();
   check(efforts.size() == size && holdings.size() == size, "each worker is measured");
   std::vector<double> measured(size);
-  const double seconds = measure(efforts, measured);
+  const double seconds = kWorkPerMeasured * measure(efforts, measured);
   if (seconds == 0) return std::nullopt;
 
   // The worker that is believed to be last is judged by its new time, so chance earns nothing.
@@ -91,16 +91,17 @@ std::optional<Weights> Speeds::note(std::span<const Effort> efforts,
       std::ranges::max(slowness_) <= std::min(if_kept, kLeastGainOverEven * if_best);
   const double least_gain = present.percent.empty() ? kLeastGainOverEven : kLeastGain;
   const double saved = now[last] * measured[last] - least_gain * if_best;
-  saved_seconds_ = std::max(saved_seconds_ + kWorkPerMeasured * seconds * saved, 0.0);
+  saved_seconds_ = std::max(saved_seconds_ + seconds * saved, 0.0);
 
   // The dearer it is to move a share, the longer the past that counts.
   const double mean = mean_cells(holdings);
   learn(measured, std::min(seconds / (kSecondsToMoveCell * mean), kFastestLearning));
 
+  // A move scatters the files, and then all sealed cells may have to be written again.
   double moved = 0;
   bool is_overfilled = false;
   for (size_t i = 0; i < size; ++i) {
-    moved = std::max(moved, std::abs(then[i] - now[i]) * mean);
+    moved = std::max(moved, std::abs(then[i] - now[i]) * mean + holdings[i].sealed);
     is_overfilled |= holdings[i].fullness > kOverfilled &&
                      now[i] > 1.01 * share_at(kOverfilled, holdings[i], mean);
   }

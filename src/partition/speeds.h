@@ -18,6 +18,7 @@ struct Effort {
 struct Holding {
   double cells = 0;
   double fullness = 0;  // Of its memory or its disk. At 1 it has room for no more.
+  double sealed = 0;    // Of those cells.
 };
 
 // Workers are known by their place in the list.

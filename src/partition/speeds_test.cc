@@ -40,7 +40,7 @@ class Fleet {
         const double pause = random_() % 1000 < pauses_in_1000 ? 3 : 0;
         efforts.push_back(
             {share, from_seconds(0.1 * share * slowness[i++] * noise(random_) + pause)});
-        holdings.push_back({share * cells, share * cells / room});
+        holdings.push_back({share * cells, share * cells / room, share * sealed});
       }
       if (const auto next = speeds_.note(efforts, holdings, weights)) {
         weights = *next;
@@ -53,6 +53,7 @@ class Fleet {
 
   std::vector<double> slowness;
   double cells = 1;  // In an even share.
+  double sealed = 0;
   double growth = 0;
   double room = 1e18;
   uint64_t pauses_in_1000 = 0;
@@ -107,7 +108,7 @@ TEST(Speeds, ALoadSettlesEarlyNearTheBestShares) {
 
 TEST(Speeds, ALargeShareMovesOnlyOnceWaitingHasCostAsMuch) {
   Fleet fleet({1, 1, 1, 1, 1}, 1);
-  fleet.cells = 600e6;
+  fleet.cells = fleet.sealed = 600e6;
   for (int spell = 0; spell < 20; ++spell) {
     fleet.slowness[spell % 5] = 3;
     fleet.work(100);

@@ -28,7 +28,8 @@ void SpeedWatch::note(std::span<const Tally> tallies) {
     efforts.push_back(tally.arrived > 0
                           ? partition::Effort{tally.arrived + kEntriesForRound, tally.applying}
                           : partition::Effort());
-    holdings.push_back({tally.load.stored, tally.fullness});
+    holdings.push_back(
+        {tally.load.stored, tally.fullness, std::max(tally.load.stored - tally.unsealed, 0.0)});
   }
   if (const auto sums = applying_.add(efforts)) weigh(*sums, holdings);
 }
