@@ -190,6 +190,7 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
   }
   const Duration window = now - window_start_;
   const Duration lost = window - kMostTimePerWork * (seen.empty() ? 0s : median(worked));
+  is_getting_on_ = lost <= 0s;
   held_up_ = std::clamp(held_up_ + lost, Duration(), awaited);
   if (!seen.empty()) {
     const Duration usual_busy = median(busy);
@@ -199,7 +200,7 @@ void Suspicion::watch_pace(const Reports& reports, std::span<const NodeId> worke
       const double load = static_cast<double>(entries[i]) / std::max<uint64_t>(usual_entries, 1);
       const bool slow = busy[i] > kSlowRatio * std::pow(std::max(load - 1, 1.0), 2) * usual_busy &&
                         busy[i] > rounds[i] * kSlowRound;
-      if ((lags || slow) && (lost > 0s || awaited < window)) {
+      if ((lags || slow) && (!is_getting_on_ || awaited < window)) {
         note_slow_window(seen[i], window, now);
       } else if (busy[i] > 0s) {
         // A round longer than a window shows only in the window in which it ends.

@@ -74,7 +74,7 @@ class Suspicion {
   // How much of that time the workers have been kept from working. A load or a refresh that goes on
   // at a usual pace puts versions off by itself, and that is no node's fault.
   Duration held_up(Duration awaited, Time now) const {
-    return std::min(awaited, held_up_ + (now - window_start_));
+    return std::min(awaited, held_up_ + (is_getting_on_ ? 0s : now - window_start_));
   }
 
   // Call it often too. `stalled` says that one version has been awaited since the last call.
@@ -113,7 +113,8 @@ class Suspicion {
   Time stall_barred_at_;
   int stall_doublings_ = 0;
   Time window_start_;
-  Duration held_up_{};  // Until then.
+  Duration held_up_{};          // Until then.
+  bool is_getting_on_ = false;  // In the window before.
   uint64_t committed_at_window_start_ = 0;
 };
 
