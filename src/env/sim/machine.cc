@@ -152,6 +152,11 @@ bool Machine::visit(absl::FunctionRef<void()> body) {
 }
 
 Time Machine::now() {
+  const Task* task = scheduler_.current();
+  if (conditions_.timed_work > 0s && task != nullptr && task->process == &process_ &&
+      !task->has_lock) {
+    scheduler_.spend(conditions_.timed_work);
+  }
   const Duration passed = scheduler_.now().time_since_epoch();
   return Time(clock_offset_ + passed + passed * clock_drift_ppm_ / 1'000'000);
 }

@@ -15,6 +15,7 @@ class Machine final : public Env, private Witness {
   // May be changed at any time.
   struct Conditions {
     Duration compute = 200us;  // The typical time of an unlocked() body.
+    Duration timed_work{};     // The same for what comes before a reading of the clock in one.
     uint64_t memory_bytes = 0;
     int64_t wall_skew_seconds = 0;
     Duration background_delay{};  // A background task starts this late, and so seems long.

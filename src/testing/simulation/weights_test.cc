@@ -1,5 +1,4 @@
-// Uneven shares, through failures. Storing entries takes no simulated time, so the weights are
-// given.
+// Shares that follow the speeds of the machines.
 
 #include "testing/simulation/scenario_test.h"
 
@@ -12,12 +11,20 @@ class Weights : public Scenario {
     Plan plan = calm_plan(5);
     plan.options.engine.first_tiles_per_node = 32;
     found(plan);
+    put(100'000);
+    ASSERT_TRUE(await_shares({1, 1, 1, 1, 1}));
+  }
+
+  void put(uint64_t count) {
     tensor::Entries entries(flows::kFlowModes);
-    for (uint64_t i = 0; i < 100'000; ++i) {
+    for (uint64_t i = 0; i < count; ++i) {
       entries.append({Key{0, i % 5000}, Key{0, i / 5000}, Key{0, 80}, {0, 499'010ULL * 3600}}, 1);
     }
-    ASSERT_FALSE(cluster().ask(0, [&](node::Node& node) { node.batches().put("p", 0, entries); }));
-    ASSERT_TRUE(await_shares({1, 1, 1, 1, 1}));
+    const uint64_t seq = batches_++;
+    ASSERT_FALSE(
+        cluster().ask(0, [&](node::Node& node) { node.batches().put("p", seq, entries); }));
+    ASSERT_TRUE(
+        world().run_until([&] { return state().backlog.pending_entries == 0; }, 1min, 10ms));
   }
 
   void weigh(const partition::Weights& weights) {
@@ -42,8 +49,31 @@ class Weights : public Scenario {
     return world().run_until(is_reached, 2min, 100ms);
   }
 
-  void TearDown() override {}  // The clients' record lacks that batch.
+  void TearDown() override {}  // The clients' record lacks these batches.
+
+  uint64_t batches_ = 0;
 };
+
+TEST_F(Weights, FollowASlowMachineAndItsRecovery) {
+  found(3);
+  const ledger::AttemptNumber attempt = state().work.attempt;
+  const auto set_work = [&](NodeId node, Duration work) {
+    cluster().machine(node).conditions().timed_work = work;
+  };
+  const auto feed_until = [&](absl::FunctionRef<bool(const partition::Weights&)> holds) {
+    for (int round = 0; round < 500 && !holds(state().weights.current); ++round) put(30);
+    return holds(state().weights.current);
+  };
+  for (NodeId node = 0; node < 3; ++node) set_work(node, 10ms);
+  EXPECT_FALSE(feed_until([](const auto& weights) { return !weights.percent.empty(); }));
+  for (const NodeId slow : {0, 2}) {
+    set_work(slow, 25ms);
+    EXPECT_TRUE(feed_until([&](const auto& weights) { return weights.of(slow) < 0.7; })) << slow;
+    set_work(slow, 10ms);
+    EXPECT_TRUE(feed_until([](const auto& weights) { return weights.percent.empty(); })) << slow;
+  }
+  EXPECT_EQ(state().work.attempt, attempt);
+}
 
 TEST_F(Weights, AreFollowedThroughALossAndARestartOfAll) {
   ASSERT_NO_FATAL_FAILURE(load());
