@@ -76,16 +76,19 @@ std::vector<Bytes> exchange_directly(Mailbox& mailbox, std::vector<Bytes> outgoi
   return hop(mailbox, everyone, std::move(outgoing), everyone);
 }
 
-std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hops,
-                                      std::vector<Bytes> outgoing, size_t large_bytes) {
+Exchanged exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hops,
+                             std::vector<Bytes>& outgoing, size_t large_bytes, size_t most_bytes) {
   const size_t self = mailbox.seat();
   const size_t seats = outgoing.size();
   std::vector<Bytes> incoming(seats);
   incoming[self] = std::exchange(outgoing[self], {});
 
+  size_t small_bytes = 0;
+  for (const Bytes& part : outgoing) small_bytes += part.size() < large_bytes ? part.size() : 0;
+  bool is_complete = small_bytes <= most_bytes;
   std::vector<Mailbox::Outgoing> large;
   std::vector<wire::Writer> by_receiver(hops.front().receivers.size());
-  for (size_t turn = 1; turn < seats; ++turn) {
+  for (size_t turn = 1; is_complete && turn < seats; ++turn) {
     const size_t to = (self + turn) % seats;
     const BytesView part = outgoing[to];
     if (part.empty()) continue;
@@ -94,7 +97,7 @@ std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hop
     by_receiver[hops.front().toward[to]].put(Item{self, to, is_large ? "" : part});
   }
   const Step direct_step = mailbox.send_in_bulk(large);
-  outgoing.clear();
+  if (is_complete) outgoing = std::vector<Bytes>(seats);
 
   std::vector<Bytes> bundles;
   for (const Hop& leg : hops) {
@@ -103,7 +106,14 @@ std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hop
       if (leg.toward[item.to] >= by_receiver.size()) throw Error(Code::kCorrupt, "wrong relay");
       by_receiver[leg.toward[item.to]].put(item);
     });
+    // A bundle's last byte says whether all is complete, as far as its sender knows.
+    for (wire::Writer& writer : by_receiver) writer.put(is_complete);
     bundles = hop(mailbox, leg.receivers, take_all(std::exchange(by_receiver, {})), leg.senders);
+    for (Bytes& bundle : bundles) {
+      if (bundle.empty()) throw Error(Code::kCorrupt, "a bundle lacks its last byte");
+      is_complete &= bundle.back() != 0;
+      bundle.pop_back();
+    }
   }
 
   std::vector<bool> announced(seats);
@@ -118,7 +128,7 @@ std::vector<Bytes> exchange_by_relays(Mailbox& mailbox, std::span<const Hop> hop
   }
   std::vector<Bytes> parts = mailbox.receive(direct_step, senders);
   for (size_t i = 0; i < parts.size(); ++i) incoming[senders[i]] = std::move(parts[i]);
-  return incoming;
+  return {std::move(incoming), is_complete};
 }
 
 std::vector<Bytes> scatter_directly(Mailbox& mailbox, std::vector<Bytes> outgoing,
@@ -131,35 +141,62 @@ std::vector<Bytes> scatter_directly(Mailbox& mailbox, std::vector<Bytes> outgoin
   return incoming;
 }
 
-std::vector<Bytes> scatter_by_rows(Mailbox& mailbox, const Lattice& grid,
-                                   std::vector<Bytes> outgoing, std::span<const size_t> senders) {
+std::vector<Bytes> scatter_by_hubs(Mailbox& mailbox, const Hubs& hubs, std::vector<Bytes> outgoing,
+                                   std::span<const size_t> senders) {
   const size_t self = mailbox.seat();
   const size_t seats = outgoing.size();
-  const std::vector<size_t> dealers = grid.dealers();
   const bool sends = std::ranges::binary_search(senders, self);
-  const std::span dealer(&dealers[grid.row_of(self)], 1);
-  const bool deals = dealer[0] == self;
+  const std::vector<size_t> served = hubs.served_by(self);
 
-  std::vector<wire::Writer> by_row(sends ? dealers.size() : 0);
+  std::vector<wire::Writer> by_group(sends ? hubs.seats().size() : 0);
   for (size_t to = 0; sends && to < seats; ++to) {
     const Bytes part = std::move(outgoing[to]);
-    if (!part.empty()) by_row[grid.row_of(to)].put(Item{self, to, part});
+    if (!part.empty()) by_group[hubs.group_of(to)].put(Item{self, to, part});
   }
-  std::vector<Bytes> bundles = take_all(std::move(by_row));
-  const auto receivers = std::span(dealers).first(bundles.size());
-  bundles = hop(mailbox, receivers, std::move(bundles), senders.first(deals ? senders.size() : 0));
+  std::vector<Bytes> bundles = take_all(std::move(by_group));
+  const auto receivers = std::span(hubs.seats()).first(bundles.size());
+  bundles = hop(mailbox, receivers, std::move(bundles),
+                senders.first(served.empty() ? 0 : senders.size()));
+  if (!served.empty()) mailbox.note_relaying();
 
-  const size_t first = grid.row_of(self) * grid.row_length();
-  const auto row = seats_between(first, deals ? std::min(first + grid.row_length(), seats) : first);
-  std::vector<wire::Writer> by_seat(row.size());
+  std::vector<wire::Writer> by_seat(served.size());
   for_each_item(std::exchange(bundles, {}), seats, [&](const Item& item) {
-    if (item.to - first >= row.size()) throw Error(Code::kCorrupt, "wrong relay");
-    by_seat[item.to - first].put(item);
+    if (item.to - served[0] >= served.size()) throw Error(Code::kCorrupt, "wrong relay");
+    by_seat[item.to - served[0]].put(item);
   });
   std::vector<Bytes> incoming(seats);
-  for_each_item(hop(mailbox, row, take_all(std::move(by_seat)), dealer), seats,
-                [&](const Item& item) { incoming[item.from] = item.bytes; });
+  for_each_item(hop(mailbox, served, take_all(std::move(by_seat)), std::array{hubs.hub_of(self)}),
+                seats, [&](const Item& item) { incoming[item.from] = item.bytes; });
   return incoming;
+}
+
+Bytes reduce_by_hubs(Mailbox& mailbox, const Hubs& hubs, Bytes mine, Team::Merge merge) {
+  const size_t self = mailbox.seat();
+  const auto merge_at = [&](size_t receiver, bool sends, std::span<const size_t> senders) {
+    std::vector<Bytes> values = hop(mailbox, std::span(&receiver, sends ? 1 : 0),
+                                    std::vector(1, std::exchange(mine, {})), senders);
+    for (size_t i = 0; i < values.size(); ++i)
+      mine = i == 0 ? std::move(values[i]) : merge(std::move(mine), std::move(values[i]));
+  };
+  const std::vector<size_t> served = hubs.served_by(self);
+  merge_at(hubs.hub_of(self), true, served);
+  if (!served.empty()) mailbox.note_relaying();
+  merge_at(0, !served.empty(), std::span(hubs.seats()).first(self == 0 ? hubs.seats().size() : 0));
+  return mine;
+}
+
+Bytes broadcast_by_hubs(Mailbox& mailbox, const Hubs& hubs, Bytes value) {
+  const size_t self = mailbox.seat();
+  const auto pass_on = [&](std::optional<size_t> sender, std::vector<size_t> receivers) {
+    if (sender) value = std::move(mailbox.receive(mailbox.next_step(), {*sender}).front());
+    std::erase_if(receivers, [&](size_t seat) { return seat == self || seat == 0; });
+    mailbox.send_to_each(receivers, value);
+  };
+  const size_t hub = hubs.hub_of(self);
+  pass_on(self != 0 && self == hub ? std::optional<size_t>(0) : std::nullopt,
+          self == 0 ? hubs.seats() : std::vector<size_t>());
+  pass_on(self != 0 && self != hub ? std::optional(hub) : std::nullopt, hubs.served_by(self));
+  return value;
 }
 
 }  // namespace tidecp::net

@@ -43,6 +43,21 @@ Mailbox::~Mailbox() {
 
 Step Mailbox::send(const std::vector<Outgoing>& parcels) { return send(parcels, false); }
 
+Step Mailbox::send_to_each(std::span<const size_t> seats, BytesView bytes) {
+  std::vector<Outgoing> parcels;
+  parcels.reserve(seats.size());
+  for (const size_t seat : seats) parcels.push_back({seat, bytes});
+  return send(parcels);
+}
+
+void Mailbox::dial(std::span<const size_t> seats) {
+  for (const size_t seat : seats) env_.network().dial(members_[seat], lane_);
+}
+
+Duration Mailbox::take_waking() {
+  return std::exchange(waking_, {}) / std::max(std::exchange(wakes_, 0), 1);
+}
+
 Step Mailbox::send_in_bulk(const std::vector<Outgoing>& parcels) {
   return send(parcels, may_throttle_);
 }
@@ -153,7 +168,11 @@ std::vector<Bytes> Mailbox::receive(Step step, const std::vector<size_t>& seats)
 void Mailbox::watch(Step step, absl::FunctionRef<bool()> ready) {
   box_->awaited_step = step;
   Time now = env_.now();
-  office_.note_work(std::min(now - resumed_at_, kLongestWork), is_apart_);
+  if (std::exchange(is_relaying_, false)) {
+    waited_ += now - resumed_at_;
+  } else {
+    office_.note_work(std::min(now - resumed_at_, kLongestWork), is_apart_);
+  }
   for (Time next_ping = now + ping_gap(); !ended() && !ready();) {
     if (now >= next_ping) {
       ping_awaited();
@@ -163,6 +182,10 @@ void Mailbox::watch(Step step, absl::FunctionRef<bool()> ready) {
     box_->changed->wait(next_ping);
     const Time before = std::exchange(now, env_.now());
     waited_ += now - before;
+  }
+  if (const auto completed_at = std::exchange(box_->completed_at, {})) {
+    waking_ += now - *completed_at;
+    ++wakes_;
   }
   resumed_at_ = now;
   box_->awaited.clear();

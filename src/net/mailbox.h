@@ -23,6 +23,7 @@ class Mailbox {
 
   // Takes the next step, in which this member sends these parcels and no others.
   Step send(const std::vector<Outgoing>& parcels);
+  Step send_to_each(std::span<const size_t> seats, BytesView bytes);
 
   // The same for a step in which all members send much. It may be throttled.
   Step send_in_bulk(const std::vector<Outgoing>& parcels);
@@ -32,6 +33,14 @@ class Mailbox {
 
   // What those seats sent here in `step`, in the same order.
   std::vector<Bytes> receive(Step step, const std::vector<size_t>& seats);
+
+  void dial(std::span<const size_t> seats);
+
+  // Its time until it next receives is spent for others, and counts as waiting.
+  void note_relaying() { is_relaying_ = true; }
+
+  // How long it typically took this member to run again after a wait, since this was last called.
+  Duration take_waking();
 
   void abandon() { box_->end("this node gave it up"); }
   bool ended() const { return box_->ended.has_value(); }
@@ -73,6 +82,9 @@ class Mailbox {
   std::optional<NodeId> suspect_;
   Duration waited_{};
   Time resumed_at_ = env_.now();
+  Duration waking_{};
+  int wakes_ = 0;
+  bool is_relaying_ = false;
   bool is_apart_ = false;
   bool may_throttle_ = false;
 };

@@ -7,13 +7,6 @@
 namespace tidecp::net {
 namespace {
 
-std::vector<Mailbox::Outgoing> to_each(const std::vector<size_t>& seats, BytesView bytes) {
-  std::vector<Mailbox::Outgoing> parcels;
-  parcels.reserve(seats.size());
-  for (const size_t seat : seats) parcels.push_back({seat, bytes});
-  return parcels;
-}
-
 // Each step of a new team would otherwise wait in turn for its connections. Returns the peers.
 std::vector<Detours::Way> dial_neighbours(Rpc& rpc, const std::vector<NodeId>& members) {
   const Topology& topology = rpc.topology();
@@ -29,10 +22,10 @@ std::vector<Detours::Way> dial_neighbours(Rpc& rpc, const std::vector<NodeId>& m
   if (!topology.is_direct(size)) {
     for (const Lane lane : {Lane::kRound, Lane::kBulk}) dial(lane, topology.lattice(size, lane));
     for (const Lane lane : {Lane::kBulk, Lane::kRead}) dial(lane, Lattice(size));  // For requests.
-  }
-  for (const size_t peer : topology.scatter_peers(seat, size)) {
-    rpc.env().network().dial(members[peer], Lane::kRound);
-    ways.emplace(members[peer], Lane::kRound);
+    for (const size_t peer : Hubs(size).peers(seat, topology.scatterers(size))) {
+      rpc.env().network().dial(members[peer], Lane::kRound);
+      ways.emplace(members[peer], Lane::kRound);
+    }
   }
   // Bulk data then goes directly, so every link is in use.
   if (!topology.is_sparse(size)) {
@@ -54,24 +47,49 @@ PeerTeam::PeerTeam(std::unique_ptr<Mailbox> mailbox, const Topology& topology, L
 
 PeerTeam::~PeerTeam() = default;
 
+void PeerTeam::use_hubs(std::vector<size_t> seats) {
+  if (topology_.is_direct(size())) return;
+  hubs_ = Hubs(size(), std::move(seats));
+  hops_by_hubs_ = hubs_.hops(seat());
+  has_hubs_ = true;
+}
+
+void PeerTeam::dial(std::vector<size_t> hubs) {
+  mailbox_->dial(Hubs(size(), std::move(hubs)).peers(seat(), topology_.scatterers(size())));
+}
+
 std::vector<Bytes> PeerTeam::exchange(std::vector<Bytes> outgoing) {
   check(outgoing.size() == size(), "an exchange has a part for each seat");
   if (topology_.is_direct(size())) return exchange_directly(*mailbox_, std::move(outgoing));
-  return exchange_by_relays(*mailbox_, hops_, std::move(outgoing),
-                            topology_.large_part_bytes(size()));
+  if (!is_light_) return exchange_on_lattice(std::move(outgoing));
+  auto [incoming, is_complete] =
+      exchange_by_relays(*mailbox_, hops_by_hubs_, outgoing, topology_.large_part_bytes(size()),
+                         topology_.most_bytes_by_hubs);
+  if (is_complete) return std::move(incoming);
+  std::vector<Bytes> rest = exchange_on_lattice(std::move(outgoing));
+  for (size_t seat = 0; seat < size(); ++seat) {
+    if (!rest[seat].empty()) incoming[seat] = std::move(rest[seat]);
+  }
+  return std::move(incoming);
+}
+
+std::vector<Bytes> PeerTeam::exchange_on_lattice(std::vector<Bytes> outgoing) {
+  return exchange_by_relays(*mailbox_, hops_, outgoing, topology_.large_part_bytes(size()))
+      .incoming;
 }
 
 std::vector<Bytes> PeerTeam::scatter(std::vector<Bytes> outgoing, std::span<const size_t> senders) {
   check(outgoing.size() == size(), "a scatter has a part for each seat");
   if (!topology_.are_few(senders.size(), size())) return exchange(std::move(outgoing));
   if (!topology_.is_wide(size())) return scatter_directly(*mailbox_, std::move(outgoing), senders);
-  // An exchange then has two hops as well, and needs no further links, which might be lossy.
-  if (!topology_.is_sparse(size())) return exchange(std::move(outgoing));
-  return scatter_by_rows(*mailbox_, Lattice(size()), std::move(outgoing), senders);
+  // Where all may be connected, an exchange sends large parts only once.
+  if (!topology_.is_sparse(size()) && !is_light_) return exchange(std::move(outgoing));
+  return scatter_by_hubs(*mailbox_, hubs_, std::move(outgoing), senders);
 }
 
 // A refresh's rows are many, so they travel only once wherever all may be connected.
 std::vector<Hop> PeerTeam::hops() const {
+  if (is_light_) return hops_by_hubs_;
   const bool direct =
       lane_ == Lane::kBulk ? !topology_.is_sparse(size()) : topology_.is_direct(size());
   return direct ? Team::hops() : hops_;
@@ -80,20 +98,25 @@ std::vector<Hop> PeerTeam::hops() const {
 std::vector<Bytes> PeerTeam::exchange_with(std::span<const size_t> receivers,
                                            std::vector<Bytes> parts,
                                            std::span<const size_t> senders) {
-  return hop(*mailbox_, receivers, std::move(parts), senders);
+  parts = hop(*mailbox_, receivers, std::move(parts), senders);
+  // What others send a hub, it passes on.
+  if (is_light_ && senders.size() > 1) mailbox_->note_relaying();
+  return parts;
 }
 
 Bytes PeerTeam::reduce(Bytes mine, Merge merge) {
+  if (has_hubs_) return reduce_by_hubs(*mailbox_, hubs_, std::move(mine), merge);
   for (Bytes& later : mailbox_->receive(mailbox_->next_step(), tree_.children)) {
     mine = merge(std::move(mine), std::move(later));
   }
-  mailbox_->send(to_each(tree_.parent, mine));
+  mailbox_->send_to_each(tree_.parent, mine);
   return mine;
 }
 
 Bytes PeerTeam::broadcast(Bytes value) {
+  if (has_hubs_) return broadcast_by_hubs(*mailbox_, hubs_, std::move(value));
   if (!is_root()) value = std::move(mailbox_->receive(mailbox_->next_step(), tree_.parent).front());
-  mailbox_->send(to_each(tree_.children, value));
+  mailbox_->send_to_each(tree_.children, value);
   return value;
 }
 
@@ -104,6 +127,7 @@ std::optional<NodeId> PeerTeam::suspect() const { return mailbox_->suspect(); }
 Duration PeerTeam::waited() const { return mailbox_->waited(); }
 void PeerTeam::count_work_apart() { mailbox_->count_work_apart(); }
 void PeerTeam::allow_throttling() { mailbox_->allow_throttling(); }
+Duration PeerTeam::take_waking() { return mailbox_->take_waking(); }
 void PeerTeam::note_idle() { mailbox_->note_idle(); }
 
 Teams::Teams(Rpc& rpc, TeamOptions options)

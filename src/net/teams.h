@@ -3,6 +3,7 @@
 // Teams of nodes over the network.
 
 #include "base/team.h"
+#include "net/hubs.h"
 #include "net/rpc.h"
 
 namespace tidecp::net {
@@ -42,8 +43,18 @@ class PeerTeam final : public Team {
   Bytes reduce(Bytes mine, Merge merge) override;
   Bytes broadcast(Bytes value) override;
 
+  // All members make the next two calls at the same point. A team that is direct ignores them.
+
+  // From now on sums and broadcasts go by these hubs, and a merge's `earlier` need not be this
+  // member's own. While the team `is_light`, so do its exchanges and hops.
+  void use_hubs(std::vector<size_t> seats = {});
+  void set_light(bool is_light) { is_light_ = is_light && has_hubs_; }
+  bool has_hubs() const { return has_hubs_; }
+  const Hubs& hubs() const { return hubs_; }
+
   // How many calls of one hop, or of the tree, it has made. All members count alike.
   uint64_t calls() const;
+  uint64_t calls_in_a_sum() const { return has_hubs_ ? 4 : 2; }
 
   // Any task may use the rest, under the lock.
 
@@ -57,6 +68,9 @@ class PeerTeam final : public Team {
   // The time that calls have spent waiting for other members. The slowest member waits least.
   Duration waited() const;
 
+  void dial(std::vector<size_t> hubs);  // So that they can be used without a wait.
+  Duration take_waking();               // See Mailbox.
+
   // Keeps the time since the last call out of Teams::worked().
   void note_idle();
   void count_work_apart();  // All of its time goes to Teams::worked_apart() instead.
@@ -65,11 +79,17 @@ class PeerTeam final : public Team {
   void allow_throttling();
 
  private:
+  std::vector<Bytes> exchange_on_lattice(std::vector<Bytes> outgoing);
+
   std::unique_ptr<Mailbox> mailbox_;
   const Topology& topology_;
   const Lane lane_;
   const TreePlace tree_;
   const std::vector<Hop> hops_;
+  Hubs hubs_{size()};
+  std::vector<Hop> hops_by_hubs_;
+  bool has_hubs_ = false;
+  bool is_light_ = false;
 };
 
 // A node has one, which outlives its teams. Use it under the lock.

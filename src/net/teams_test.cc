@@ -171,6 +171,46 @@ TEST(Teams, EveryCallIsRightAtEverySizeOnEveryTopology) {
   }
 }
 
+// Some members have too much for the hubs, and some have large parts.
+TEST(Teams, EveryCallIsRightWhicheverMembersAreHubs) {
+  for (NodeId size = 2; size <= 40; ++size) {
+    Cluster cluster(size, size, {},
+                    {.most_direct = 0, .most_watched = 0, .most_bytes_by_hubs = 5000});
+    const auto& outcomes = cluster.start([](Env& env, PeerTeam& team) {
+      sim::Random random(team.size());
+      for (const size_t most_bytes : {100, 20'000, 100, 20'000}) {
+        std::vector<size_t> seats = team.hubs().seats();
+        for (size_t& seat : seats) {
+          const std::vector<size_t> group = team.hubs().served_by(seat);
+          seat = group[random.below(group.size())];
+        }
+        team.use_hubs(seats);
+        team.set_light(true);
+        every_call(most_bytes)(env, team);
+        scatter_from_one_in(5)(env, team);
+      }
+    });
+    cluster.world.run_for(1s);
+    ASSERT_TRUE(std::ranges::all_of(outcomes, succeeded)) << size;
+  }
+}
+
+TEST(Teams, HubsPassOnSmallExchangesInFewMessagesAndLeaveLargeOnesToTheLattice) {
+  for (const size_t part_bytes : {10, 5000}) {
+    Cluster cluster(1, 100);
+    const auto& outcomes = cluster.start([&](Env& /*env*/, PeerTeam& team) {
+      team.use_hubs();
+      team.set_light(true);
+      team.exchange(std::vector(team.size(), Bytes(part_bytes, 'a')));
+    });
+    cluster.world.run_for(1s);
+    ASSERT_TRUE(std::ranges::all_of(outcomes, succeeded));
+    if (part_bytes == 10) EXPECT_LE(cluster.world.fabric().sent_messages(), 3 * 100);
+    for (const NodeId node : cluster.members)
+      EXPECT_LT(cluster.world.machine(node).network().sent_bytes(Lane::kRound), 1'000'000);
+  }
+}
+
 // Some teams have large parts, which go to seats that are no neighbours.
 TEST(Teams, EveryCallGoesRoundCutLinks) {
   for (uint64_t seed = 0; seed < 20; ++seed) {

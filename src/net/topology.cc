@@ -57,14 +57,6 @@ size_t Lattice::hub(size_t seat) const {
   return first + (length + 3) / 4 % length + row_of(seat) % std::max<size_t>(length / 2, 1);
 }
 
-// They lie in different columns, and the root is spared.
-std::vector<size_t> Lattice::dealers() const {
-  std::vector<size_t> seats;
-  for (size_t first = 0; first < seats_; first += row_length())
-    seats.push_back(first + (seats.size() + 1) % std::min(row_length(), seats_ - first));
-  return seats;
-}
-
 size_t Topology::writers(size_t workers) const {
   return std::max(least_writers, Lattice(workers).row_length());
 }
@@ -78,21 +70,10 @@ size_t Topology::seat_of_writer(size_t number, size_t workers) const {
   return workers - 1 - (number % usual * gap + number / usual * (gap / 2)) % workers;
 }
 
-std::vector<size_t> Topology::scatter_peers(size_t seat, size_t members) const {
-  if (!is_sparse(members)) return {};
-  const Lattice grid(members);
-  const std::vector<size_t> dealers = grid.dealers();
-  const size_t dealer = dealers[grid.row_of(seat)];
-  std::vector peers{dealer};
-  for (size_t other = 0; seat == dealer && other < members; ++other) {
-    if (grid.row_of(other) == grid.row_of(seat)) peers.push_back(other);
-  }
-  for (size_t number = 0; number < writers(members); ++number) {
-    const size_t writer = seat_of_writer(number, members);
-    if (seat == dealer) peers.push_back(writer);
-    if (seat == writer) peers.insert(peers.end(), dealers.begin(), dealers.end());
-  }
-  return peers;
+std::vector<size_t> Topology::scatterers(size_t members) const {
+  std::vector<size_t> seats(is_wide(members) ? writers(members) : 0);
+  for (size_t i = 0; i < seats.size(); ++i) seats[i] = seat_of_writer(i, members);
+  return seats;
 }
 
 // Each further dimension trades messages for bytes. Rounds have the smaller parts.

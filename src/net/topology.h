@@ -33,9 +33,6 @@ class Lattice {
   // adjacent nodes, much of what it passes on stays in that machine.
   size_t hub(size_t seat) const;
 
-  // For each row, the seat in it that passes on what a few senders scatter.
-  std::vector<size_t> dealers() const;
-
   // The legs of the way from `seat` to all others.
   std::vector<Hop> hops(size_t seat) const;
 
@@ -69,6 +66,9 @@ struct Topology {
   size_t worth_a_message_bytes = 8 << 10;
   size_t worth_a_connection_bytes = 4 << 20;
 
+  // A member that has more for an exchange does not send it through the hubs' few links.
+  size_t most_bytes_by_hubs = 256 << 10;
+
   // A larger message goes in pieces. The rest of the network's limit is for a detour's header.
   size_t most_whole_bytes = kMaxMessageBytes - 1024;
 
@@ -90,8 +90,8 @@ struct Topology {
   // Whether so many senders do better with a way of their own than with an exchange.
   bool are_few(size_t senders, size_t members) const { return senders <= writers_of_load(members); }
 
-  // In a sparse team, the seats that one talks to when the writers scatter their stripes.
-  std::vector<size_t> scatter_peers(size_t seat, size_t members) const;
+  // The seats that send their stripes to every hub. There are none unless the team is wide.
+  std::vector<size_t> scatterers(size_t members) const;
 
   // For a team that works on this lane.
   Lattice lattice(size_t members, Lane lane) const;

@@ -31,6 +31,7 @@ std::vector<Bytes> take_hop(Team& team, std::span<const size_t> receivers, std::
   if (rider == nullptr) return team.exchange_with(receivers, std::move(parts), senders);
   for (Bytes& part : parts) append(part, rider->value);
   parts = team.exchange_with(receivers, std::move(parts), senders);
+  if (parts.empty()) return parts;  // A later hop brings all of it.
   rider->value = take_off(parts.front());
   for (Bytes& part : std::span(parts).subspan(1))
     rider->value = rider->merge(std::move(rider->value), take_off(part));

@@ -19,6 +19,7 @@ struct Tally {
   Duration routing{};             // and how long that took it.
   Duration applying{};            // How long it took to store those that arrived.
   float fullness = 0;             // See Site::fullness.
+  Duration waking{};              // See net::Mailbox::take_waking().
 };
 
 }  // namespace tidecp::engine

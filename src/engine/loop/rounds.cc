@@ -14,7 +14,8 @@ namespace {
 // Merging runs may rewrite this many cells for each that a round changed.
 constexpr size_t kCompactionRatio = 10;
 
-constexpr uint64_t kCallsInASum = 2;
+// For each hub. A larger round is bound by its work, which the lattice spreads over all workers.
+constexpr uint64_t kMostEntriesByHubs = 300'000;
 
 constexpr Duration kThrottleLapses = 6s;
 
@@ -64,13 +65,34 @@ PaceMemory Rounds::newest_pace() {
 void Rounds::run() {
   share_.has_old_summary = false;  // The recovery has taken another worker's.
   note_share();
+  team_.use_hubs();
   for (bool first = true;; first = false) {
     phase_.emplace("await", attempt_.number, team_.calls());
-    const Step step =
-        team_.agree(team_.is_root() ? locked(env_, [&]() LOCKED { return await_step(); }) : Step());
+    Step step;
+    Routes routes;
+    const auto choose = [&]() LOCKED {
+      step = await_step();
+      routes = routes_for(step, first);
+    };
+    if (team_.is_root()) env_.locked(choose);
+    std::tie(step, routes) = team_.agree(std::pair(step, routes));
     phase_->go_on_to(step.through > share_.through ? "before" : "other step");
+    // New hubs have the time of this step to open their connections.
+    if (!routes.hubs.empty()) env_.locked([&] { team_.dial(routes.hubs); });
+    team_.set_light(routes.is_light);
     take(step, first);
+    if (!routes.hubs.empty()) team_.use_hubs(routes.hubs);
   }
+}
+
+// The first step sends all rows, and a refresh's end may take in minutes of the stream.
+Rounds::Routes Rounds::routes_for(const Step& step, bool is_first) {
+  if (!team_.has_hubs()) return {};
+  const uint64_t entries = attempt_.state().catalog.entries(share_.through, step.through);
+  return {!is_first && step.round != RoundKind::kCellsOnly &&
+              refreshes_.encoded_command().empty() &&
+              entries <= kMostEntriesByHubs * team_.hubs().seats().size(),
+          hub_choice_.improve(team_.hubs())};
 }
 
 Step Rounds::await_step() {
@@ -142,6 +164,7 @@ void Rounds::take(const Step& step, bool is_first) {
         refreshes_.is_running() ? refreshes_.running_since() : checks_.running_since();
     if (!team_.is_root()) return;
     if (has_round) note_evenness(tallies, progress_.evenness);
+    if (has_round && team_.has_hubs()) hub_choice_.note_round(tallies);
     if (changed || stages) scheduler_.note_tallies(std::move(tallies));
     unpublished_ |= changed;
     if (unpublished_ && is_staged_ && step.publishes)
@@ -178,6 +201,7 @@ bool Rounds::ask_kinds(bool (JobKind::*part)(const Step&), const Step& step) {
 std::vector<Tally> Rounds::gather(Tally tally) {
   tally_store(share_, tally);
   tally.fullness = attempt_.site.fullness();
+  tally.waking = locked(env_, [this] { return team_.take_waking(); });
   const auto counts = locked(env_, [this]() LOCKED { return attempt_.state().batches.counts; });
   if (counts.may_be_fractions() && !share_.old_periods.has_cold())
     tally.imprint = imprint_.of(share_.store);
@@ -247,7 +271,7 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
 void Rounds::update_model(const Step& step, const tensor::Cells& changes, const Tally& tally) {
   const std::function stage_early = [&](const factors::Rows& rows) {
     staging_.stage_early(step.version, rows);
-    early_ = {rows, gather(tally), team_.calls() + kCallsInASum};
+    early_ = {rows, gather(tally), team_.calls() + team_.calls_in_a_sum()};
   };
   cp::Context context = worker_.context();
   if (team_.size() > 1 && step.round == RoundKind::kStagedEarly)

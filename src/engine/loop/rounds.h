@@ -7,6 +7,7 @@
 #include "engine/jobs/survey_jobs.h"
 #include "engine/jobs/verifications.h"
 #include "engine/jobs/window_moves.h"
+#include "engine/loop/hub_choice.h"
 #include "engine/loop/staging.h"
 #include "engine/model/dead_labels.h"
 #include "engine/model/label_census.h"
@@ -33,8 +34,15 @@ class Rounds {
     uint64_t calls;  // Of the team, once that sum is done. Any further call may change some rows.
   };
 
+  // What the root says beside a step.
+  struct Routes {
+    bool is_light = false;     // See PeerTeam::set_light().
+    std::vector<size_t> hubs;  // From the next step on, if they change.
+  };
+
   PaceMemory newest_pace();
   Step await_step() LOCKED;
+  Routes routes_for(const Step& step, bool is_first) LOCKED;
   void take(const Step& step, bool is_first);
   Duration waited() const;  // For other workers, in all.
   bool ask_kinds(bool (JobKind::*part)(const Step&), const Step& step);
@@ -56,6 +64,7 @@ class Rounds {
   LabelCensus census_;
   std::optional<uint64_t> counted_labels_;  // On the root, until the next step.
   tensor::ImprintKeeper imprint_;
+  HubChoice hub_choice_;
   Staging staging_{worker_};
   std::optional<Early> early_;
   std::optional<timeline::Phase> phase_;

@@ -1,4 +1,4 @@
-// Calm rounds on teams that use a lattice, where rows are staged before the round's last sum.
+// Calm rounds on teams that have hubs, where rows are staged before the round's last sum.
 
 #include <fmt/ranges.h>
 
@@ -29,6 +29,13 @@ class CalmRounds : public Scenario, public testing::WithParamInterface<factors::
     publish(stream_.sample(0, next_, 1));
     world().run_for(2s);
     for (const NodeId node : cluster().members()) world().fabric().delay(node, kHop, Lane::kRound);
+  }
+
+  // Then only the messages to other members count. The root and the first hubs have none.
+  void make_hubs_prompt() {
+    world().fabric().delay(0, 0s, Lane::kRound);
+    const net::Hubs hubs(cluster().members().size());
+    for (const size_t seat : hubs.seats()) world().fabric().delay(seat, 0s, Lane::kRound);
   }
 
   void TearDown() override { trial_.reset(); }  // The clients' record lacks these batches.
@@ -80,9 +87,9 @@ class CalmRounds : public Scenario, public testing::WithParamInterface<factors::
     EXPECT_EQ(state().latest()->figures.cell_digest, last.figures.cell_digest);
   }
 
- private:
   Duration publish_next() { return publish(stream_.batch(next_++)); }
 
+ private:
   // Returns the time from the batch's admission to its version.
   Duration publish(const tensor::Entries& entries) {
     const ledger::StripeNumber stripe = state().catalog.last() + 1;
@@ -108,10 +115,12 @@ class CalmRounds : public Scenario, public testing::WithParamInterface<factors::
 // A larger batch adds two hops for its forecast, and an exchange if tiles are cut for it.
 TEST_P(CalmRounds, TakeFewHopsOn27Nodes) {
   load(27, {});
-  EXPECT_LE(median_hops(), 14);
+  EXPECT_LE(median_hops(), 19);
+  make_hubs_prompt();
+  EXPECT_LE(median_hops(), 7);
 }
 
-// On a grid, a node's messages grow with the root of the number of nodes.
+// A hub's messages grow with the root of the number of nodes.
 TEST_P(CalmRounds, TakeNoMoreHopsOnFourTimesTheNodes) {
   load(16, {});
   const int hops = median_hops();
@@ -121,10 +130,22 @@ TEST_P(CalmRounds, TakeNoMoreHopsOnFourTimesTheNodes) {
   EXPECT_LE(median_messages(), 3 * messages);
 }
 
-// As on 1,000 nodes, an exchange has four hops and the tree three levels.
+// As on 1,000 nodes, the hubs deliver too.
 TEST_P(CalmRounds, TakeFewHopsOnTheRoutesOfAThousand) {
   load(36, {.most_watched = 16, .most_connected = 16, .fan_out = 3, .least_writers = 2});
-  EXPECT_LE(median_hops(), 25);
+  EXPECT_LE(median_hops(), 20);
+  make_hubs_prompt();
+  EXPECT_LE(median_hops(), 7);
+}
+
+// The first hubs are slow machines.
+TEST_P(CalmRounds, MakeWayForPrompterHubs) {
+  load(27, {});
+  for (const NodeId node : cluster().members()) world().fabric().delay(node, 0s, Lane::kRound);
+  const net::Hubs hubs(27);
+  for (const size_t seat : hubs.seats()) world().machine(seat).conditions().compute = kHop / 4;
+  const Duration first = publish_next();
+  EXPECT_LT(median_hops() * kHop, first * 2 / 3);
 }
 
 TEST_P(CalmRounds, OutliveACrashOfAllBeforeTheSumHasComeBack) {

@@ -91,6 +91,7 @@ Plan::Plan(uint64_t seed) : seed(seed) {
   options.engine.refresh_rest = one_of(random, {2, 10'000});
   if (random.chance(0.2)) options.freshness = 100ms;
   if (random.chance(nodes >= 4 ? 0.5 : 0.2)) options.topology = shrunken_topology(random, nodes);
+  if (mix(seed + 19) % 2 == 0) options.topology.most_bytes_by_hubs = 200;
   if (random.chance(0.7)) options.engine.files = tiny_files();
   network.refusals = random.chance(0.5);
   if (mix(seed + 17) % 3 == 0) {
