@@ -81,9 +81,9 @@ Parcel read_parcel(wire::Reader& reader, std::span<const Index> list, size_t col
   return parcel;
 }
 
-std::vector<Bytes> write_each(size_t parts, absl::FunctionRef<void(wire::Writer&, size_t)> write) {
+std::vector<Bytes> write_each(size_t rows, size_t parts, absl::FunctionRef<void(wire::Writer&, size_t)> write) {
   std::vector<Bytes> written(parts);
-  parallel_for(parts, [&](size_t part, int /*slot*/) {
+  for_each_part(rows, parts, [&](size_t part) {
     wire::Writer writer;
     write(writer, part);
     written[part] = writer.take();
@@ -132,6 +132,7 @@ Junction::Busy::Busy(const std::vector<Link>& all, int first_mode, int end_mode)
     if (std::ranges::all_of(modes, &Indexes::empty)) continue;
     links.push_back(&link);
     seats.push_back(link.seat);
+    for (const Indexes& some : modes) rows += some.size();
   }
 }
 
@@ -154,12 +155,13 @@ Junction::Junction(Team& team, const Hop& hop, const partition::Placement& place
       asked_[link].rows[mode] = std::move(rows[link]);
   }
 
-  std::vector<Bytes> requests = write_each(asked_.size(), [&](wire::Writer& writer, size_t link) {
+  const size_t rows = Busy(asked_, 0, by_mode.size()).rows;
+  auto requests = write_each(rows, asked_.size(), [&](wire::Writer& writer, size_t link) {
     for (size_t mode = 0; mode < by_mode.size(); ++mode) {
-      const Indexes& rows = asked_[link].rows[mode];
-      if (rows.empty()) continue;
-      std::vector<Key> keys(rows.size());
-      std::ranges::transform(rows, keys.begin(), [&](Index i) { return by_mode[mode].keys[i]; });
+      const Indexes& some = asked_[link].rows[mode];
+      if (some.empty()) continue;
+      std::vector<Key> keys(some.size());
+      std::ranges::transform(some, keys.begin(), [&](Index i) { return by_mode[mode].keys[i]; });
       writer.varint(mode);
       tensor::write_keys(writer, keys);
     }
@@ -202,13 +204,13 @@ void Junction::share(tensor::Factors far, Copies& near, int first_mode, int end_
     }
   };
   const std::vector<Bytes> incoming =
-      team_.exchange_with(to.seats, write_each(to.seats.size(), write), from.seats);
+      team_.exchange_with(to.seats, write_each(to.rows, to.seats.size(), write), from.seats);
 
   std::vector<wire::Reader> readers(incoming.begin(), incoming.end());
   for (int mode = first_mode; mode < end_mode; ++mode) {
     const size_t cols = far[mode].cols();
     std::vector<Parcel> parcels(readers.size());
-    parallel_for(readers.size(), [&](size_t link, int /*slot*/) {
+    for_each_part(Busy(asked_, mode, mode + 1).rows, readers.size(), [&](size_t link) {
       parcels[link] = read_parcel(readers[link], from.links[link]->rows[mode], cols);
     });
     near.keep(mode, {near_rows_[mode], cols, std::move(parcels)}, whole(mode));
@@ -220,7 +222,7 @@ void Junction::pack(const Matrix& near, int mode, Terms& terms, const Subset* su
   const Sender sender(near, subset);
   terms.cols = near.cols();
   terms.by_link.resize(to.links.size());
-  parallel_for(to.links.size(), [&](size_t link, int /*slot*/) {
+  for_each_part(to.rows, to.links.size(), [&](size_t link) {
     sender.write(terms.by_link[link], to.links[link]->rows[mode]);
   });
 }
@@ -265,7 +267,7 @@ std::vector<PackedRows> Junction::sum(std::vector<Terms> terms, std::span<const 
 PackedRows Junction::read_terms(std::span<const BytesView> incoming, int mode, size_t cols) const {
   const Busy from(askers_, mode, mode + 1);
   std::vector<std::vector<Parcel>> parcels(incoming.size());
-  parallel_for(incoming.size(), [&](size_t link, int /*slot*/) {
+  for_each_part(from.rows, incoming.size(), [&](size_t link) {
     for (wire::Reader reader(incoming[link]); !reader.rest().empty();) {
       parcels[link].push_back(read_parcel(reader, from.links[link]->rows[mode], cols));
     }

@@ -64,6 +64,7 @@ class Junction {
 
     std::vector<const Link*> links;
     std::vector<size_t> seats;
+    size_t rows = 0;
   };
 
   void take_requests(std::span<const Bytes> requests);

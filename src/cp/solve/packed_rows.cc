@@ -48,6 +48,11 @@ void add_rows(const Parcel& parcel, const Subset* subset, Matrix& out) {
 
 }  // namespace
 
+void for_each_part(size_t rows, size_t parts, absl::FunctionRef<void(size_t)> body) {
+  constexpr size_t kRowsForCell = 8;
+  tensor::parallel_if_large(rows / kRowsForCell, parts, [&](size_t part, int) { body(part); });
+}
+
 LabelSet PackedRows::named() const {
   LabelSet set(labels_);
   for (const Parcel& parcel : parcels_) {
@@ -91,8 +96,10 @@ void PackedRows::multiply(const Eigen::MatrixXd& mix) {
 void PackedRows::unpack(const Subset* subset, Matrix& out) const {
   out.reset(subset != nullptr ? subset->size() + 1 : labels_, cols_);
   if (!overlap_) {
-    return parallel_for(parcels_.size(),
-                        [&](size_t i, int /*slot*/) { add_rows(parcels_[i], subset, out); });
+    size_t rows = 0;
+    for (const Parcel& parcel : parcels_) rows += parcel.labels.size();
+    return for_each_part(rows, parcels_.size(),
+                         [&](size_t i) { add_rows(parcels_[i], subset, out); });
   }
   for (const Parcel& parcel : parcels_) add_rows(parcel, subset, out);
 }

@@ -12,6 +12,10 @@ namespace tidecp::cp {
 
 using Indexes = std::vector<tensor::Index>;
 
+// A parallel_for over parcels or links that have so many rows together. A round's rows are mostly
+// packed sooner than another thread wakes.
+void for_each_part(size_t rows, size_t parts, absl::FunctionRef<void(size_t part)> body);
+
 // Some nonzero rows, packed end to end.
 struct Parcel {
   Indexes labels;

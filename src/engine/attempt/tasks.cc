@@ -43,19 +43,21 @@ void run_beside(Env& env, absl::FunctionRef<void()> first,
     env.locked([&] { ended->wait_until(kNever, [&] { return has_ended; }); });
     if (failure) throw Error(*failure);
   };
-  const auto body = [&](size_t task) {
-    if (task == 0) return second(await_first);
+  const auto run_first = [&] {
     try {
-      first();
+      env.unlocked(first);
     } catch (const Error& error) {
-      failure = error;
+      if (!failure) failure = error;
     }
-    env.locked([&] {
-      has_ended = true;
-      ended->notify();
-    });
+    has_ended = true;
+    ended->notify();
   };
-  run_together(env, 2, body, Priority::kNormal);
+  env.locked([&] { env.spawn(run_first); });
+  try {
+    env.unlocked([&] { second(await_first); });
+  } catch (const Error& error) {
+    env.locked([&] { failure = error; });
+  }
   await_first();
 }
 

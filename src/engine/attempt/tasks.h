@@ -15,8 +15,8 @@ Bytes from_any(Team& team, Bytes mine);
 // Runs each in a task of its own, without the lock, and throws an error of one when all have ended.
 void run_together(Env& env, size_t count, absl::FunctionRef<void(size_t)> body, Priority priority);
 
-// Runs the two together. The second gets a function that waits for the first, and throws if that
-// did.
+// Runs the two together, without the lock. The second runs in this task. It gets a function that
+// waits for the first, and throws if that did.
 void run_beside(Env& env, absl::FunctionRef<void()> first,
                 absl::FunctionRef<void(absl::FunctionRef<void()> await_first)> second);
 

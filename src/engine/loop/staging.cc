@@ -46,15 +46,16 @@ void Staging::keep(Version version, Share share) {
 
 void Staging::send(Version version, const factors::Rows& rows) {
   versions::Holder& holder = attempt_.site.holder;
-  const auto send_part = [&](size_t part) {
-    if (part > 0) return holder.coded().stage(worker_.team, attempt_.row_code, version, rows);
+  const auto copy = [&] {
     worker_.env().locked([&]() LOCKED {
       holder.stage(version, attempt_.number, rows, attempt_.backup(),
                    [&]() LOCKED { return attempt_.abandoned() || worker_.team.abandoned(); });
     });
   };
-  attempt_.row_code.k == 0 ? send_part(0)
-                           : run_together(worker_.env(), 2, send_part, Priority::kNormal);
+  if (attempt_.row_code.k == 0) return copy();
+  run_beside(worker_.env(), copy, [&](auto /*await_copy*/) {
+    holder.coded().stage(worker_.team, attempt_.row_code, version, rows);
+  });
 }
 
 void Staging::log(Version version, double fit, const factors::Rows& rows) {

@@ -143,7 +143,10 @@ TEST_P(CalmRounds, MakeWayForPrompterHubs) {
   load(27, {});
   for (const NodeId node : cluster().members()) world().fabric().delay(node, 0s, Lane::kRound);
   const net::Hubs hubs(27);
-  for (const size_t seat : hubs.seats()) world().machine(seat).conditions().compute = kHop / 4;
+  for (const size_t seat : hubs.seats()) {
+    world().machine(seat).conditions().compute = 100us;
+    world().machine(seat).set_slowness(50);
+  }
   const Duration first = publish_next();
   EXPECT_LT(median_hops() * kHop, first * 2 / 3);
 }
