@@ -354,6 +354,24 @@ TEST(CheckpointPlan, AChainIsWrittenAgainFromItsDamagedPartOn) {
   EXPECT_TRUE(disks.is_restorable());
 }
 
+TEST(CheckpointPlan, ADamagedChainIsReplacedAfterAllEarlierBinsHaveExpired) {
+  Disks disks(2'000);
+  disks.chains = true;
+  disks.add(1, 20'000, 1, 100);
+  for (const size_t entries : {20'000, 1'000}) {
+    disks.add(2, entries, 1, 100);
+    disks.save();
+  }
+  ASSERT_GT(count_lasting(disks), 0);
+  disks.expire(2);
+  disks.save();
+  for (ledger::Saved& saved : disks.state.catalog.checkpoints)
+    saved.damaged = saved.checkpoint.is_lasting_overlay();
+  disks.save();
+  EXPECT_FALSE(disks.state.catalog.is_damaged());
+  EXPECT_TRUE(disks.is_restorable());
+}
+
 TEST(CheckpointPlan, NoChainSpansManyBins) {
   Disks disks(10'000);
   disks.chains = true;
