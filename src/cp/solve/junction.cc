@@ -81,7 +81,8 @@ Parcel read_parcel(wire::Reader& reader, std::span<const Index> list, size_t col
   return parcel;
 }
 
-std::vector<Bytes> write_each(size_t rows, size_t parts, absl::FunctionRef<void(wire::Writer&, size_t)> write) {
+std::vector<Bytes> write_each(size_t rows, size_t parts,
+                              absl::FunctionRef<void(wire::Writer&, size_t)> write) {
   std::vector<Bytes> written(parts);
   for_each_part(rows, parts, [&](size_t part) {
     wire::Writer writer;

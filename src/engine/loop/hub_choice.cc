@@ -1,5 +1,8 @@
 #include "engine/loop/hub_choice.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace tidecp::engine {
@@ -46,6 +49,7 @@ std::vector<size_t> HubChoice::improve(const net::Hubs& hubs) {
   }
   if (seats == hubs.seats()) return {};
   rounds_unchanged_ = 0;
+  spdlog::debug("the hubs are now the seats {}", fmt::join(seats, ", "));
   return seats;
 }
 

@@ -289,8 +289,7 @@ void add_lasting_overlays(const ledger::State& state, std::span<Period> periods)
           {saved.checkpoint.through, saved.checkpoint.bytes(), is_weak(state, saved)});
       period.overlays = saved.overlays;
       // No new one of that period would replace all of this. See plan_lasting_overlay().
-      period.rewrite |=
-          periods.size() == 1 && saved.checkpoint.times.last == tensor::Times().last;
+      period.rewrite |= periods.size() == 1 && saved.checkpoint.times.last == tensor::Times().last;
     }
   }
 }

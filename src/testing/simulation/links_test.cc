@@ -155,12 +155,15 @@ TEST_P(Links, OneResetOfEveryConnectionOfANodeBlamesNobody) {
 TEST_P(Links, AWideClusterGoesRoundALinkThatIsCutWithinAnAttempt) {
   found_under_load(36, {.most_watched = 16});
   const NodeId leader = cluster().leader().value();
-  const NodeId one = (leader / 6 + 1) % 6 * 6 + 2;  // It shares a row of the grid with the next.
+  const NodeId one = (leader / 6 + 1) % 6 * 6 + 2;  // The next is its hub.
   world().fabric().cut(one, one + 1);
   if (GetParam() % 2 == 0) world().fabric().cut(one + 1, one);
   EXPECT_LT(worst_wait(cluster().members(), 20s), 15s);
   EXPECT_EQ(attempts_, 0);
-  EXPECT_GT(cluster().marks()[kDetoured], 0);
+  // Whichever notices first: the team, or the prober.
+  EXPECT_GT(cluster().marks()[kDetoured] +
+                cluster().marks()["going round the lossy link to node by way of node"],
+            0);
 }
 
 TEST_P(Links, ABarOutlastsAChangeOfLeader) {
