@@ -217,7 +217,8 @@ std::optional<intake::Holdings> MemoryWatch::holdings() const {
                           progress.stored_cells};
 }
 
-// How many shares like its own make the tensor. One that is far below an even share cannot tell.
+// How many shares like its own make the tensor. One that is far below its due cannot tell.
+// One that is due less than others takes the tensor for smaller than it is, and they correct that.
 std::optional<double> MemoryWatch::shares_like_own() const {
   constexpr double kFewCells = 1000;
   const double heirs = std::max<size_t>(state_.work.heirs()->size(), 1);
@@ -226,7 +227,9 @@ std::optional<double> MemoryWatch::shares_like_own() const {
   const double own = worker_.progress().stored_cells + kFewCells;
   const double all =
       state_.latest()->figures.nonzeros + heirs * std::max(own - share->store.nonzeros(), 0.0);
-  if (all > 2 * heirs * own || state_.work.spared.contains(options_.self)) return std::nullopt;
+  const double weight = std::min(state_.weights.current.of(options_.self), 1.0);
+  if (weight * all > 2 * heirs * own || state_.work.spared.contains(options_.self))
+    return std::nullopt;
   return std::clamp(all / own, 1.0, heirs);
 }
 

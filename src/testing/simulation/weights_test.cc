@@ -7,8 +7,9 @@ namespace {
 
 class Weights : public Scenario {
  protected:
-  void load() {
+  void load(uint64_t memory_limit_bytes = 0) {
     Plan plan = calm_plan(5);
+    plan.options.memory_limit_bytes = memory_limit_bytes;
     plan.options.engine.first_tiles_per_node = 32;
     found(plan);
     put(100'000);
@@ -73,6 +74,14 @@ TEST_F(Weights, FollowASlowMachineAndItsRecovery) {
     EXPECT_TRUE(feed_until([](const auto& weights) { return weights.percent.empty(); })) << slow;
   }
   EXPECT_EQ(state().work.attempt, attempt);
+}
+
+TEST_F(Weights, ANodeWithASmallShareTakesBatchesAsLargeAsTheOthersDo) {
+  ASSERT_NO_FATAL_FAILURE(load(60'000'000));
+  weigh({{{0, 25}}});
+  ASSERT_TRUE(await_shares({0.29, 1.18, 1.18, 1.18, 1.18}));
+  world().run_for(10s);
+  put(130'000);
 }
 
 TEST_F(Weights, AreFollowedThroughALossAndARestartOfAll) {
