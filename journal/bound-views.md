@@ -70,4 +70,6 @@ The rules judge all public hosts together, and a cell does not say who sent it. 
 
 The costs: a receipt's digest is that of the stored rows. A resend gets 409 if its first try was stored with strays and the table has since changed which rows those are.
 
-**Still open:** a customer's own public hosts count among the callers of a server, for all sites that only the table defines. `test_a_sites_public_hosts_put_off_no_beacon_of_another` is expected to fail. A bound collector also has no share of the 1,000,000 ranges of `seq`.
+A customer's own public hosts also counted among the callers of a server, for all sites that only the table defines. [Now](bugs/public_hosts_put_off_a_beacon.md) they do not.
+
+**Still open:** a bound collector has no share of the 1,000,000 ranges of `seq`.

@@ -13,7 +13,7 @@ We had blamed the recount, which was said to decode a window in each search. It 
 
 | Option | Outcome |
 |---|---|
-| Read only the sources that late rows name | Not built. Rows come from busy sources, so a few of them name most cells |
+| Read only the sources that late rows name | Not built. Rows come from busy sources: see below |
 | Judge the late rows alone | A heavy late fibre would stand out at a service whose callers are all heavy |
 | Also read the hour's cells to the hosts of heavy late fibres | Not built. Those are the popular hosts |
 | **Judge the late rows alone, and remember how heavy each service's fibres are** | Built. Only hosts and ports with a heavy fibre are remembered, within the memory for rates |
@@ -36,6 +36,18 @@ A search that a fast feed has started, and that closes an hour, leaves the open 
 | On the second, with a full window | 458, 443 | 263, 274 |
 | Attacks in the first 20 and 1,000, of 84 | 14 and 82, 17 and 83 | The same |
 | Bytes kept for each cell | 1.77, 1.74 | 1.80, 1.77 |
+
+## What stays: a small batch in a tensor that has lost no hour
+
+There a late row has all hours read again, so that the list is exactly that of one load, and any row has the open hour read. After 100 rows that is 14.7 MB among eight nodes with 1.7M cells.
+
+| Option | Why it was not built |
+|---|---|
+| Judge only the sources and networks that the rows name | Two batches of 100 rows of that stream name 9 and 10% of the cells by their sources, and 30 and 32% with their /16s. That is still over 4 MB. And the root would need every hour's sightings, to join them again |
+| Send differences from the last search's messages | Both ends would keep about 8 bytes a cell, and would read as much as now |
+| Judge the rows alone, and read all only if they stand out | A row that tips a burst over its bar would be missed |
+
+So `test_a_small_batch_costs_few_bytes_with_all_that_follows_it` still has its expected failure. In a large tensor those readings take at most a twentieth of the time.
 
 ## In a load
 

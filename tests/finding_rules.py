@@ -1,7 +1,7 @@
 """The rules of journal/scored-findings.md, by brute force, for a cluster that retains all bins.
 
-No destination of a scattered scan may be busy. These are the rules by which a finding opens: a cluster also keeps the
-scans that met them earlier.
+No destination of a scattered scan may be busy, and no later traffic may outnumber its probes. These are the rules
+by which a finding opens: a cluster also keeps the scans that met them earlier.
 """
 
 import math

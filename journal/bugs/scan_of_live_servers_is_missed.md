@@ -1,6 +1,6 @@
 # scan_of_live_servers_is_missed
 
-**Found by:** a tester of 0.8.0's answers. 0.7.0 has it too. It is mended for even probes, and **open for uneven ones**.
+**Found by:** a tester of 0.8.0's answers. 0.7.0 has it too. It was mended in two steps.
 
 **How it showed:** a host tried SSH once on each of 200 scattered servers that have a dozen web clients each. One node listed nothing, and five nodes listed all 200.
 
@@ -21,4 +21,4 @@ We expected the false ones to be light clients. All were the first pass of a mon
 
 **Test:** `tests/findings/test_live_servers.py`, on one node and five. Four unit tests had a "client" with one flow to every host, which is this bug. Their clients' counts now vary, and they demand what they did.
 
-**Open:** probes with uneven counts, or on a monitoring port, still go by one worker's callers on any port. The test's third case is expected to fail. A whole fix counts the callers of a sample of the hosts on the probed port, over all workers, which is a further step of each survey.
+**Uneven probes** and those on a monitoring port still went by one worker's callers on any port. They now take [a step of their own](../other-callers.md) in each survey.

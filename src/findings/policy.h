@@ -34,7 +34,8 @@ struct Policy {
   double scattered_fresh_share = 0.8;  // See Passes.
   double even_share = 0.9;             // Likewise.
   double scattered_busy_share = 0.5;   // At most, or it is a new client of some service.
-  int callers_of_busy_host = 5;        // On one worker. They set bits of a byte by their hashes.
+  size_t sampled_hosts = 64;           // That share is of so many.
+  int callers_of_busy_host = 5;        // They set bits of a byte by their hashes.
   double most_flows_per_cell = 8;      // Of a probe, which is a fibre that a host scan counts.
   // A repeated scan has the counts of a monitor, so only the port can speak for one: those of SNMP,
   // Munin, NRPE, Checkmk, Prometheus's exporters for Unix and Windows, Zabbix and NSClient++.

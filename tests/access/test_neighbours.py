@@ -233,7 +233,6 @@ def test_such_rows_count_while_no_other_site_has_public_hosts(world: Customers) 
     assert [it["counts"]["flows"] for it in world.findings()] == [72]
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_sites_public_hosts_put_off_no_beacon_of_another(world: Customers) -> None:
     world.send("", beacon("50.2.3.4", SERVER, hours=range(4)) + crowd(f"81.2.3.{i}" for i in range(200)))
     assert len(world.findings("south")) == 1

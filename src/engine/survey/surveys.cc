@@ -113,7 +113,11 @@ void Surveys::start_deep(const Attempt& attempt, uint32_t job_number, SurveyDept
                  batches = covered_batches(state), window_start = window_start_,
                  store = share.store, known = past_, stop = stop_,
                  surveyor = deeply_](const Attempt& attempt, Team& team) mutable {
-    const findings::Terms terms = agree_on_terms(attempt, team, proposal, store);
+    findings::Terms terms = agree_on_terms(attempt, team, proposal, store);
+    terms.networks = locked(attempt.env(), [&]() LOCKED {
+      const uint64_t checksum = attempt.state().networks.checksum();
+      return attempt.state().networks.table ? attempt.site.networks(checksum) : nullptr;
+    });
     if (busy) {
       busy->update(store, unwatched.sum(attempt.settings), terms);
       surveyor->adopt(*std::move(busy));

@@ -13,6 +13,13 @@ struct Blocks {
   KeySet dense;  // Those that have enough for a scan.
   KeySet known;  // Those that have half as much, or had in bins that have expired.
 
+  // Scattered hosts fill no block. These are the least hashes of each port's hosts, ascending.
+  using Samples = std::map<Key, std::vector<uint32_t>>;
+  Samples samples;
+  Samples known_samples;  // With those of expired bins.
+
+  static uint32_t hash_of(Key host) { return hash(host) >> 32; }
+
   static Key key_of(Key pivot, Key label) {
     return {hash(pivot, label.high), label.low / kNetworkHosts};
   }
@@ -23,7 +30,8 @@ struct Blocks {
   static std::optional<Blocks> of(const Finding& scan);
 };
 
-// Whether a scan is dense in a block that an earlier one with several pivots left alone.
+// Whether a scan is dense in a block that an earlier one with several pivots left alone, or has
+// mostly other hosts on some port.
 bool has_new_block(const Finding& before, const Finding& now);
 
 // Lets a scan know the blocks of its last revision.

@@ -1,6 +1,7 @@
 #include "findings/rules/counts.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "findings/finding.h"
@@ -56,6 +57,15 @@ void Targets::add(const Targets& other) {
   }
 }
 
+void Fan::Spread::add_to_sample(Key host) {
+  if (sample.size() == kPolicy.sampled_hosts) {
+    if (hash(host) >= hash(sample.back())) return;
+    sample.pop_back();
+  }
+  sample.insert(std::ranges::lower_bound(sample, hash(host), {}, [](Key it) { return hash(it); }),
+                host);
+}
+
 void Fan::add(const Fan& other) {
   width += other.width;
   cells += other.cells;
@@ -69,15 +79,20 @@ void Fan::add(const Fan& other) {
     Spread& own = by_site[site];
     own.hosts += spread.hosts;
     own.passes.add(spread.passes);
-    own.busy += spread.busy;
-    own.maybe_busy += spread.maybe_busy;
     own.flows += spread.flows;
-    own.least_hash = std::min(own.least_hash, spread.least_hash);
+    for (const Key host : spread.sample) own.add_to_sample(host);
   }
 }
 
+uint64_t SourceCounts::fibres_at(uint64_t site) const {
+  const auto fibres = std::views::values(by_site.at(site));
+  return std::reduce(fibres.begin(), fibres.end());
+}
+
 void SourceCounts::add(const SourceCounts& other) {
-  for (const auto& [site, count] : other.fibres_by_site) fibres_by_site[site] += count;
+  for (const auto& [site, births] : other.by_site) {
+    for (const auto [bin, fibres] : births) by_site[site][bin] += fibres;
+  }
   for (const auto& [destination, fan] : other.by_destination) by_destination[destination].add(fan);
   for (const auto& [port, fan] : other.by_port) by_port[port].add(fan);
   for (const auto& [port, fan] : other.outgrown_by_port) outgrown_by_port[port].add(fan);

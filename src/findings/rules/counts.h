@@ -28,6 +28,8 @@ struct Targets {
     // Takes in all hosts that the source reaches at a site, or with 0 at none.
     void add_site(Key source, uint64_t site);
     bool has_site(uint64_t site) const;
+
+    bool operator==(const Sweep&) const = default;
   };
 
   static constexpr double kAnyFlows = std::numeric_limits<double>::infinity();
@@ -49,11 +51,12 @@ struct Fan {
   // The destinations at one site.
   struct Spread {
     uint64_t hosts = 0;
-    uint64_t busy = 0;        // Those that many others call,
-    uint64_t maybe_busy = 0;  // and further ones whose callers may have expired.
     double flows = 0;
     Passes passes;
-    uint64_t least_hash = UINT64_MAX;  // Of the hosts. Nearly the same ones are likely to share it.
+    std::vector<Key> sample;  // The hosts with the least hashes, in that order.
+    uint64_t busy = 0;        // Of those, if find_busy() has looked.
+
+    void add_to_sample(Key host);
   };
 
   uint64_t width = 0;  // Distinct labels.
@@ -70,11 +73,14 @@ struct Fan {
 };
 
 struct SourceCounts {
-  std::map<uint64_t, uint64_t> fibres_by_site;
+  using Births = std::map<uint64_t, uint64_t>;  // Fibres, by their first bin.
+
+  std::map<uint64_t, Births> by_site;
   std::map<Key, Fan> by_destination;
   std::map<Key, Fan> by_port;
   std::map<Key, Fan> outgrown_by_port;  // See is_outgrown(). Only if no labels are kept.
 
+  uint64_t fibres_at(uint64_t site) const;
   void add(const SourceCounts& other);
 };
 

@@ -51,8 +51,11 @@ Inquiry::Inquiry(Finding finding, tensor::Times period)
       period_(period),
       hosts_(destinations_of(finding_)),
       ports_(ports_of(finding_)) {
-  if (const std::optional<Blocks> blocks = Blocks::of(finding_); blocks && blocks->dense.is_exact) {
-    for (const Key it : keys_of(blocks->dense.ranges(), SIZE_MAX)) labels_by_block_[it];
+  const Blocks blocks = Blocks::of(finding_).value_or(Blocks());
+  for (const Key it : keys_of(blocks.dense.ranges(), blocks.dense.is_exact ? SIZE_MAX : 0))
+    labels_by_block_[it];
+  for (const auto& [port, sample] : blocks.samples) {
+    for (const uint32_t it : sample) is_seen_[port][it];
   }
 }
 
@@ -79,6 +82,10 @@ void Inquiry::add(const tensor::Entries& cells, size_t i) {
   if (auto& own = first_labels_by_pivot_[pivot]; own.size() < kLabelsOfPivot) own.insert(label);
   const auto block = labels_by_block_.find(Blocks::key_of(pivot, label));
   if (block != labels_by_block_.end()) block->second.set(label.low % kNetworkHosts);
+  if (const auto sample = is_seen_.find(port); sample != is_seen_.end()) {
+    if (const auto it = sample->second.find(Blocks::hash_of(host)); it != sample->second.end())
+      it->second = true;
+  }
 }
 
 std::optional<uint64_t> Inquiry::seen_before() const {
@@ -100,7 +107,11 @@ bool Inquiry::has_targets() const {
 // A network that was swept on one port is a new target on another, and so are the ports that were
 // tried on another victim.
 bool Inquiry::has_blocks() const {
-  return std::ranges::all_of(labels_by_block_,
+  const auto has_hosts = [](const auto& sample) {
+    return 4 * std::ranges::count(std::views::values(sample), true) >= std::ssize(sample);
+  };
+  return std::ranges::all_of(std::views::values(is_seen_), has_hosts) &&
+         std::ranges::all_of(labels_by_block_,
                              [](const auto& it) { return it.second.count() >= kLabelsOfPivot; });
 }
 

@@ -43,6 +43,7 @@ class Inquiry {
   absl::flat_hash_set<Key> labels_;
   absl::flat_hash_map<Key, absl::flat_hash_set<Key>> first_labels_by_pivot_;
   absl::flat_hash_map<Key, std::bitset<kNetworkHosts>> labels_by_block_;  // The dense ones.
+  std::map<Key, std::map<uint32_t, bool>> is_seen_;  // By port, and a sampled host's hash.
 
   std::map<Key, std::map<uint64_t, double>> flows_by_source_and_bin_;  // Of a beacon.
 };

@@ -2,8 +2,16 @@
 
 #include "findings/book/room.h"
 #include "findings/policy.h"
+#include "networks/table.h"
 
 namespace tidecp::findings {
+
+uint64_t Terms::circle_of_caller(Key source) const {
+  const uint64_t own = flows::site_of(source);
+  if (own != 0 || networks == nullptr || flows::is_private(source)) return own;
+  const std::string_view site = networks::Table::Finder(*networks).site_of(source);
+  return site.empty() ? 0 : checksum(site) | uint64_t{1} << 63;
+}
 
 // The root could list only a part of so many, and they might not fit its memory.
 void Scans::add(Scans other) {

@@ -29,6 +29,15 @@ struct Terms {
   // A source with so many cells on a worker is not read whole again for a few changes.
   uint64_t least_amended_cells = 100'000;
 
+  KnownGood::Table networks;  // Null if there is none. After a change, workers may briefly differ.
+
+  // A beacon's callers are compared within these circles. To those of circle_of() they add one for
+  // the public hosts that the table of networks gives to each site.
+  uint64_t circle_of_caller(Key source) const;
+  uint64_t circle_of_caller(Key source, Key destination) const {
+    return flows::site_of(destination) == 0 ? circle_of_caller(source) : 0;
+  }
+
   // For any one of the tables that may be smaller than they would like.
   size_t bytes_of_one_use() const { return memory_bytes / 8; }
 };

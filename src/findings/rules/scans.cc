@@ -52,24 +52,25 @@ uint64_t hosts_of_family(Key port, uint64_t site, const SourceCounts& counts) {
   return Policy::is_web(port) ? hosts_on(80) + hosts_on(443) : hosts_on(port.low);
 }
 
-// The most hosts that may be busy. A client's counts differ from server to server, so no use of
-// its hosts by others excuses a source that sent them all the same, unless it may be a monitor.
-double most_busy(Key port, const Fan::Spread& spread) {
-  if (spread.passes.is_even() && !kPolicy.is_monitoring(port)) return spread.hosts;
-  return (Policy::is_web(port) ? kPolicy.web_busy_share : kPolicy.scattered_busy_share) *
-         spread.hosts;
+// A client's counts differ from server to server, so no use of its hosts by others excuses a source
+// that sent them all the same, unless it may be a monitor.
+bool is_plain(Key port, const Fan::Spread& spread) {
+  return spread.passes.is_even() && !kPolicy.is_monitoring(port);
+}
+
+bool is_excused(Key port, const Fan::Spread& spread) {
+  const double share = Policy::is_web(port) ? kPolicy.web_busy_share : kPolicy.scattered_busy_share;
+  return !is_plain(port, spread) && spread.busy > share * spread.sample.size();
 }
 
 // Whether the probes on a port are unlike ordinary use, however few they are.
 bool is_unusual(Key port, const Fan::Spread& spread) {
-  return spread.passes.is_scanlike(kPolicy.scattered_fresh_share) &&
-         spread.busy <= most_busy(port, spread);
+  return spread.passes.is_scanlike(kPolicy.scattered_fresh_share) && !is_excused(port, spread);
 }
 
 bool is_scanlike(Key port, const Fan::Spread& spread) {
   if (Policy::is_web(port)) {
-    return spread.passes.is_scanlike(kPolicy.web_fresh_share) &&
-           spread.busy <= most_busy(port, spread) &&
+    return spread.passes.is_scanlike(kPolicy.web_fresh_share) && !is_excused(port, spread) &&
            spread.flows <= kPolicy.most_flows_per_web_cell * spread.passes.total().tried;
   }
   return !kPolicy.is_everyday(port) && is_unusual(port, spread);
@@ -103,10 +104,11 @@ struct PortGroup {
 // The ports on which a source scans scattered hosts of a site. Together they are most of what it
 // does there beside its port scan, whose victims may be among the hosts of every port.
 std::set<Key> scattered_ports(uint64_t site, const SourceCounts& counts, Victims victims) {
-  uint64_t fibres = counts.fibres_by_site.at(site) - victims.fibres;
+  uint64_t fibres = counts.fibres_at(site) - victims.fibres;
   const double of_lone_port = kPolicy.scattered_source_share * fibres;
   std::vector<PortGroup> groups;
-  std::map<uint64_t, size_t> group_of_hosts;
+  std::map<Key, size_t>
+      group_of_hosts;  // Nearly the same hosts are likely to sample the same first.
   for (const auto& [port, fan] : counts.by_port) {
     const auto at_site = fan.by_site.find(site);
     if (at_site == fan.by_site.end()) continue;
@@ -122,7 +124,7 @@ std::set<Key> scattered_ports(uint64_t site, const SourceCounts& counts, Victims
     }
     size_t place = groups.size();
     if (spread.passes.is_even())
-      place = group_of_hosts.try_emplace(spread.least_hash, place).first->second;
+      place = group_of_hosts.try_emplace(spread.sample.front(), place).first->second;
     if (place == groups.size()) groups.emplace_back();
     groups[place].probes += hosts;
     groups[place].ports.push_back(port);
@@ -137,6 +139,30 @@ std::set<Key> scattered_ports(uint64_t site, const SourceCounts& counts, Victims
     });
   }
   return probes >= kPolicy.scattered_source_share * fibres ? ports : std::set<Key>();
+}
+
+// Those of them that had a plain scan by the end of some bin, whatever the source did later.
+std::set<Key> ports_scattered_at_first(uint64_t site, const SourceCounts& counts, Victims victims) {
+  SourceCounts early;
+  for (const auto& [port, fan] : counts.by_port) {
+    const auto at_site = fan.by_site.find(site);
+    if (at_site != fan.by_site.end() && is_plain(port, at_site->second))
+      (early.by_port[port].by_site[site] = at_site->second).hosts = 0;
+  }
+  std::set<Key> ports;
+  for (const auto [bin, fibres] : counts.by_site.at(site)) {
+    early.by_site[site][0] += fibres;
+    bool has_grown = false;
+    for (Fan& fan : std::views::values(early.by_port)) {
+      Fan::Spread& spread = fan.by_site.at(site);
+      const auto tried = spread.passes.by_bin.find(bin);
+      if (tried == spread.passes.by_bin.end() || tried->second.fresh == 0) continue;
+      spread.hosts += tried->second.fresh;
+      has_grown = true;
+    }
+    if (has_grown) ports.merge(scattered_ports(site, early, {.hosts = victims.hosts}));
+  }
+  return ports;
 }
 
 using PortsBySite = std::map<uint64_t, std::set<Key>>;
@@ -162,6 +188,33 @@ Targets::Sweep sweep_of(Key source, Key port, const Fan& fan, const PortsBySite&
     if (hosts >= kPolicy.scattered_hosts) sweep.add_site(source, site);
   }
   return sweep;
+}
+
+std::map<Key, Targets::Sweep> sweeps_of(Key source, const SourceCounts& counts,
+                                        const PortsBySite& scattered_at) {
+  std::map<Key, Targets::Sweep> sweeps;
+  for (const auto& [port, fan] : counts.by_port) {
+    Targets::Sweep sweep = sweep_of(source, port, fan, scattered_at);
+    if (sweep.is_anywhere || !sweep.networks.empty()) sweeps[port] = std::move(sweep);
+  }
+  return sweeps;
+}
+
+// With `ever`, also those that ports_scattered_at_first() gives.
+PortsBySite scattered_ports(Key source, const SourceCounts& counts, bool ever = false) {
+  std::map<uint64_t, Victims> victims;
+  for (const auto& [destination, fan] : counts.by_destination) {
+    const uint64_t site = site_of(source, destination);
+    if (!is_port_scan(fan, counts.fibres_at(site))) continue;
+    victims[site].hosts += may_be_replies(fan, counts.fibres_at(site)) ? 0 : 1;
+    victims[site].fibres += fan.width;
+  }
+  PortsBySite ports;
+  for (const uint64_t site : std::views::keys(counts.by_site)) {
+    ports[site] = scattered_ports(site, counts, victims[site]);
+    if (ever) ports[site].merge(ports_scattered_at_first(site, counts, victims[site]));
+  }
+  return ports;
 }
 
 // What each fan has fixed, the widest first.
@@ -239,7 +292,7 @@ Finding port_scan(Key source, const Targets& targets, const Tally& tally) {
   uint64_t requests = 0;
   for (const auto& [victim, fan] : fans) {
     all += fan.width;
-    if (!may_be_replies(fan, tally.counts.fibres_by_site.at(site_of(source, victim))))
+    if (!may_be_replies(fan, tally.counts.fibres_at(site_of(source, victim))))
       requests += fan.width;
   }
   if (requests < all) discount_replies(finding, requests);
@@ -249,9 +302,8 @@ Finding port_scan(Key source, const Targets& targets, const Tally& tally) {
 // Neither a client nor a monitor begins like that.
 bool is_plain_scan(const std::pair<const Key, Fan>& on_port) {
   const auto& [port, fan] = on_port;
-  return !kPolicy.is_monitoring(port) && std::ranges::any_of(fan.by_site, [](const auto& it) {
-    return it.second.passes.is_even();
-  });
+  return std::ranges::any_of(fan.by_site,
+                             [&](const auto& it) { return is_plain(port, it.second); });
 }
 
 Finding host_scan(Key source, const Targets& targets, const Tally& tally) {
@@ -309,55 +361,45 @@ void set_hours(Finding& finding, std::vector<Key> bins) {
   finding.hours = std::move(bins);
 }
 
-bool is_undecided(const Targets& targets, const Tally& tally) {
+std::vector<std::pair<Key, uint64_t>> excusable(Key source, const Tally& tally) {
+  const PortsBySite scattered_at = scattered_ports(source, tally.counts);
+  std::vector<std::pair<Key, uint64_t>> places;
   for (const auto& [port, fan] : tally.counts.by_port) {
     for (const auto& [site, it] : fan.by_site) {
-      const double most = most_busy(port, it);
-      if (it.busy <= most && it.busy + it.maybe_busy > most &&
-          targets.ports.at(port).has_site(site))
-        return true;
+      if (!scattered_at.at(site).empty() && !is_plain(port, it) && is_scanlike(port, it))
+        places.emplace_back(port, site);
     }
   }
-  return false;
+  return places;
 }
 
 Targets judge(Key source, const Tally& tally) {
   const SourceCounts& counts = tally.counts;
-  Targets targets;
-  std::map<uint64_t, Victims> victims;
-  for (const auto& [destination, fan] : counts.by_destination) {
-    const uint64_t site = site_of(source, destination);
-    if (!is_port_scan(fan, counts.fibres_by_site.at(site))) continue;
-    targets.destinations[destination] =
-        most_flows_of_scanned_port(fan, tally.busiest.at(destination));
-    victims[site].hosts += may_be_replies(fan, counts.fibres_by_site.at(site)) ? 0 : 1;
-    victims[site].fibres += fan.width;
-  }
-  PortsBySite scattered_at;
-  for (const uint64_t site : std::views::keys(counts.fibres_by_site))
-    scattered_at[site] = scattered_ports(site, counts, victims[site]);
-  for (const auto& [port, fan] : counts.by_port) {
-    Targets::Sweep sweep = sweep_of(source, port, fan, scattered_at);
-    if (sweep.is_anywhere || !sweep.networks.empty()) targets.ports[port] = std::move(sweep);
+  Targets targets{.ports = sweeps_of(source, counts, scattered_ports(source, counts))};
+  for (const auto& [host, fan] : counts.by_destination) {
+    if (is_port_scan(fan, counts.fibres_at(site_of(source, host))))
+      targets.destinations[host] = most_flows_of_scanned_port(fan, tally.busiest.at(host));
   }
   return targets;
 }
 
 // A client's first calls to scattered hosts are left out. They would only get a low score.
 Targets judge_lapsed(Key source, const Tally& tally) {
-  if (tally.counts.outgrown_by_port.empty()) return {};
-  Tally at_first{.counts = tally.counts, .busiest = tally.busiest};
-  for (const auto& [port, fan] : tally.counts.outgrown_by_port)
-    at_first.counts.by_port[port].add(fan);
-  Targets lapsed{.ports = judge(source, at_first).ports};
+  SourceCounts at_first = tally.counts;
+  for (const auto& [port, fan] : tally.counts.outgrown_by_port) at_first.by_port[port].add(fan);
+  Targets lapsed{.ports =
+                     sweeps_of(source, at_first, scattered_ports(source, at_first, /*ever=*/true))};
   std::erase_if(lapsed.ports, [&](const auto& it) {
-    const auto& on_port = *at_first.counts.by_port.find(it.first);
+    const auto& on_port = *at_first.by_port.find(it.first);
     return !is_dense(on_port.second) && !is_plain_scan(on_port);
   });
-  const bool has_outgrown = std::ranges::any_of(std::views::keys(lapsed.ports), [&](Key port) {
-    return tally.counts.outgrown_by_port.contains(port);
+  const Targets now = judge(source, tally);
+  const bool has_lapsed = std::ranges::any_of(lapsed.ports, [&](const auto& it) {
+    const auto own = now.ports.find(it.first);
+    return tally.counts.outgrown_by_port.contains(it.first) || own == now.ports.end() ||
+           own->second != it.second;
   });
-  return has_outgrown ? lapsed : Targets();
+  return has_lapsed ? lapsed : Targets();
 }
 
 Packed describe_lapsed(Key source, const Targets& targets, const Tally& tally) {

@@ -5,14 +5,15 @@
 
 namespace tidecp::findings {
 
-// Whether the hosts that may be busy would decide if the targets are a scattered scan.
-bool is_undecided(const Targets& targets, const Tally& tally);
+// The ports and sites at which other callers of a source's hosts may excuse its scattered probes.
+// judge() needs their `busy`.
+std::vector<std::pair<Key, uint64_t>> excusable(Key source, const Tally& tally);
 
 // Those of a source's fans that meet the rule of a scan.
 Targets judge(Key source, const Tally& tally);
 
-// The targets of a host scan whose probes met the rule before later calls made them heavy. Some
-// survey would have listed it, had the bins come one by one.
+// The targets of a host scan whose probes met the rule before later calls made them heavy, or
+// outnumbered them. Some survey would have listed it, had the bins come one by one.
 Targets judge_lapsed(Key source, const Tally& tally);
 
 // That scan, as held.h takes it.

@@ -467,6 +467,37 @@ TEST(BusyHosts, ClientsCountUntilTheyExpireAndNoLonger) {
   }
 }
 
+// Sources with uneven counts try scattered servers, which have few or many clients on some port.
+TEST(Census, ScatteredScansDoNotDependOnTheTeam) {
+  for (uint32_t seed = 0; seed < 6; ++seed) {
+    std::mt19937_64 random(seed);
+    Traffic traffic;
+    std::set<Key> scanners;
+    for (uint32_t i = 0; i < 12; ++i) {
+      const Key source = i == seed ? kAttacker : ipv4(0x0b000000 + i);
+      const uint64_t port = random() % 3 == 0 ? 9100 : 22;
+      const uint64_t port_of_clients = random() % 2 == 0 ? 443 : 22;
+      const uint32_t clients = random() % 3 == 0 ? 2 : 16;
+      if (clients == 2 || (port == 22 && port_of_clients != 22)) scanners.insert(source);
+      for (uint64_t hosts = 70 + random() % 200; hosts > 0; --hosts) {
+        const Key host = ipv4(random());
+        traffic.add(source, host, port, 3, 1 + random() % 3);
+        for (uint32_t client = 0; client < clients; ++client)
+          traffic.add(ipv4(random()), host, port_of_clients, random() % kHours, 1 + random() % 30);
+      }
+    }
+    for (const size_t members : {1, 3, 7}) {
+      study::run_team(members, [&](Team& team) {
+        CellStore store = traffic.store();
+        store.recut(tiles_of(team));
+        std::set<Key> listed;
+        for (const Finding& it : sorted(full_survey(team, store))) listed.insert(it.src.front());
+        if (team.is_root()) EXPECT_EQ(listed, scanners) << seed << " on " << members;
+      });
+    }
+  }
+}
+
 TEST(Census, FindsTheSureCallersThatItHasNoMemoryFor) {
   Traffic traffic;
   traffic.add_noise(1, 80'000, kHours);

@@ -296,6 +296,31 @@ TEST(Precedent, HasAllTargetsOfAScanAndIsADayOld) {
   EXPECT_FALSE(has_precedent(precedents, audit(100), audit(300)));
 }
 
+// Two ports, each of which gets 200 of some scattered hosts from these on. A tenth of them are off.
+Traffic scattered_audit(uint64_t hour, uint32_t on_first, uint32_t on_second) {
+  Traffic traffic;
+  for (uint32_t i = 0; i < 200; ++i) {
+    if (mix(hour + 1000 * i) % 10 == 0) continue;
+    traffic.add(kAttacker, ipv4(mix(on_first + i)), 22, hour);
+    traffic.add(kAttacker, ipv4(mix(on_second + i)), 23, hour);
+  }
+  return traffic;
+}
+
+TEST(Precedent, HasTheScatteredHostsOfEachPort) {
+  for (uint32_t first = 0; first < 4000; first += 400) {
+    for (const bool swaps : {false, true}) {
+      Traffic both = scattered_audit(2, first, first + 200);
+      const Traffic later =
+          scattered_audit(50, first + (swaps ? 200 : 0), first + (swaps ? 0 : 200));
+      Precedents precedents;
+      EXPECT_EQ(has_precedent(precedents, both, later), !swaps) << first;
+      both.entries.append(later.entries);
+      EXPECT_EQ(last_listed(both, 51).seen_before.has_value(), !swaps) << first;
+    }
+  }
+}
+
 TEST(Precedent, MayLackAFewHostsOfEachNetwork) {
   const auto audit = [](uint64_t hour, uint32_t hosts, uint32_t absent) {
     Traffic traffic;

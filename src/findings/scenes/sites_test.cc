@@ -72,7 +72,7 @@ TEST(Sites, APublicHostIsBusyOnlyForTheSiteThatCallsIt) {
     }
   };
   for (uint32_t host = 0; host < 300; ++host)
-    traffic.add(host_at("a", 1), ipv4(0x14000000 + (host << 8)), 23, 0, 1 + host % 3);
+    traffic.add(host_at("a", 1), ipv4(0x14000000 + (host << 8)), 9100, 0, 1 + host % 3);
   add_clients("b");
   EXPECT_EQ(only_scan(traffic).destinations, 300);
   add_clients("a");
@@ -86,7 +86,7 @@ TEST(Sites, LightClientsMakeAHostBusyButSingleProbesDoNot) {
       Traffic traffic;
       for (uint32_t host = 0; host < 300; ++host) {
         const Key server = ipv4(0x14000000 + (host << 8));
-        traffic.add(host_at("a", 1), server, 23, 0, host % 5 == 0 ? 4 : 1);
+        traffic.add(host_at("a", 1), server, 9100, 0, host % 5 == 0 ? 4 : 1);
         for (uint32_t client = 2; client < 22; ++client)
           traffic.add(host_at(site, client), server, 443, 0, 1 + (client + host) % most_flows);
       }

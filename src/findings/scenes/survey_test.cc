@@ -80,6 +80,8 @@ TEST(Survey, TakesANewClientOfPopularServersForNoScan) {
   for (uint32_t i = 0; i < 300; ++i) {
     traffic.add(kVictim, ipv4(mix(1000 + i)), 23, 7, 1 + i % 3);
     traffic.add(kAttacker, ipv4(mix(5000 + i)), 23, 7, 1 + i % 3);
+    for (uint32_t client = 0; client < 20; ++client)
+      traffic.add(ipv4(mix(20 * i + client)), ipv4(mix(1000 + i)), 23, client % 8, 1 + client);
   }
   tensor::CellStore store(flows::kFlowModes, tensor::Values::kLog1p);
   SoloTeam team;

@@ -163,7 +163,8 @@ struct BeaconSurvey::Run {
     uint64_t tracks = 0;
     for (auto& [source, own] : mine.values) {
       std::erase_if(own.all, [&](const Track& it) {
-        return !lonely.contains({it.destination, circle_of(source, it.destination)});
+        return !lonely.contains(
+            {it.destination, reader.terms.circle_of_caller(source, it.destination)});
       });
       tracks += own.all.size();
     }
@@ -217,7 +218,8 @@ ByHost<TargetCounts> BeaconSurvey::count(const FibreReader& reader, CallerCounte
   auto readings =
       read<Reading>(reader, unknown, [&](const Bundle& bundle, const Fibre& it, Reading& sum) {
         const std::optional<Timer> timer = timer_of(it, reader.terms.bin_seconds);
-        sum.counts.by_circle[circle_of(bundle.source, bundle.host_of(it))].add(Calls::of(timer));
+        sum.counts.by_circle[reader.terms.circle_of_caller(bundle.source, bundle.host_of(it))].add(
+            Calls::of(timer));
         timer ? ++sum.steady : sum.hopeless += callers.is_hopeless(it);
         if (!timer || sum.kept >= kMostKeptCallers || kept >= room) return;
         ++kept;
@@ -249,7 +251,8 @@ ByHost<Flocks> BeaconSurvey::gather(const FibreReader& reader, const CallerCount
   auto fresh =
       read<Flocks>(reader, stale, [&](const Bundle& bundle, const Fibre& it, Flocks& flocks) {
         const double bar =
-            verdicts.at(bundle.host_of(it)).bar_of(circle_of(bundle.source, bundle.host_of(it)));
+            verdicts.at(bundle.host_of(it))
+                .bar_of(reader.terms.circle_of_caller(bundle.source, bundle.host_of(it)));
         if (std::optional<Timer> timer = caller_of(bundle, it, reader.terms, bar))
           flocks.by_port[bundle.port_of(it)].push_back(*std::move(timer));
       });
@@ -260,7 +263,8 @@ ByHost<Flocks> BeaconSurvey::gather(const FibreReader& reader, const CallerCount
     if (known_.contains(destination)) {
       Flocks& flocks = mine.values[destination] = known_.at(destination).flocks;
       const auto is_below_bar = [&](const Timer& it) {
-        return it.bits < verdicts.at(destination).bar_of(circle_of(it.caller.source, destination));
+        return it.bits < verdicts.at(destination)
+                             .bar_of(reader.terms.circle_of_caller(it.caller.source, destination));
       };
       for (std::vector<Timer>& it : std::views::values(flocks.by_port))
         std::erase_if(it, is_below_bar);
@@ -302,8 +306,9 @@ bool BeaconSurvey::judge_turn(Run& run) {
     for (auto& [port, timers] : flocks.by_port) {
       Beacon& beacon = run.result.beacons.emplace_back(Beacon{destination, port, verdict.is_rare});
       for (Timer& timer : timers) {
-        const double bar = verdict.bar_of(circle_of(timer.caller.source, destination));
-        beacon.members.push_back(Beacon::Member::of(std::move(timer), bar));
+        const double bar =
+            verdict.bar_of(run.reader.terms.circle_of_caller(timer.caller.source, destination));
+        if (timer.bits >= bar) beacon.members.push_back(Beacon::Member::of(std::move(timer), bar));
       }
     }
   }

@@ -30,26 +30,12 @@ uint16_t rank_of(Key port) {
   return place > 0 ? kTopRank - place : mix(port.low) % (kTopRank - usual.size());
 }
 
-Marks marks_of(uint64_t caller, Key port, double flows) {
-  const auto bit = [](uint64_t number) { return static_cast<uint8_t>(1 << number % 8); };
-  if (flows > kPolicy.most_flows_per_cell) return {bit(caller), bit(caller), kTopRank, 0b1111};
-  const auto count = static_cast<uint64_t>(flows);
-  return {bit(caller), bit(mix(port.low) + count), rank_of(port), bit(count % 4)};
-}
-
-Marks joined(Marks a, Marks b) {
-  Marks sum{static_cast<uint8_t>(a.callers | b.callers), static_cast<uint8_t>(a.looks | b.looks),
-            std::max(a.rank, b.rank)};
-  sum.counts = (a.rank == sum.rank ? a.counts : 0) | (b.rank == sum.rank ? b.counts : 0);
-  return sum;
-}
-
 Marks load(Marks& marks) { return std::atomic_ref(marks).load(std::memory_order_relaxed); }
 
 // Returns the sum.
 Marks add_to(Marks& marks, Marks more) {
   for (Marks before = load(marks);;) {
-    const Marks sum = joined(before, more);
+    const Marks sum = before | more;
     if (std::bit_cast<uint32_t>(sum) == std::bit_cast<uint32_t>(before) ||
         std::atomic_ref(marks).compare_exchange_weak(before, sum, std::memory_order_relaxed))
       return sum;
@@ -59,14 +45,6 @@ Marks add_to(Marks& marks, Marks more) {
 bool has_many(uint8_t bits) { return std::popcount(bits) >= kPolicy.callers_of_busy_host; }
 static_assert(kPolicy.callers_of_busy_host > kPolicy.most_fibres_of_address);
 
-bool are_busy(Marks marks) {
-  const int counts = std::popcount<unsigned>(marks.counts);
-  const bool is_everyday =
-      marks.rank + kPolicy.everyday_ports.size() >= kTopRank && marks.rank < kTopRank;
-  return has_many(marks.callers) &&
-         ((has_many(marks.looks) && counts > 1) || (is_everyday && counts > 2));
-}
-
 // Only a heavy cell outranks the highest port, and that has every count.
 bool are_busy_for_good(Marks marks) {
   return (int{marks.rank + 1 >= kTopRank} & int{has_many(marks.callers)} &
@@ -74,6 +52,27 @@ bool are_busy_for_good(Marks marks) {
 }
 
 }  // namespace
+
+Marks Marks::of(Key caller, Key port, double flows) {
+  const auto bit = [](uint64_t number) { return static_cast<uint8_t>(1 << number % 8); };
+  const uint8_t own = bit(hash(caller));
+  if (flows > kPolicy.most_flows_per_cell) return {own, own, kTopRank, 0b1111};
+  const auto count = static_cast<uint64_t>(flows);
+  return {own, bit(mix(port.low) + count), rank_of(port), bit(count % 4)};
+}
+
+Marks Marks::operator|(Marks other) const {
+  Marks sum{static_cast<uint8_t>(callers | other.callers),
+            static_cast<uint8_t>(looks | other.looks), std::max(rank, other.rank)};
+  sum.counts = (rank == sum.rank ? counts : 0) | (other.rank == sum.rank ? other.counts : 0);
+  return sum;
+}
+
+bool Marks::are_busy() const {
+  const int kinds = std::popcount<unsigned>(counts);
+  const bool is_everyday = rank + kPolicy.everyday_ports.size() >= kTopRank && rank < kTopRank;
+  return has_many(callers) && ((has_many(looks) && kinds > 1) || (is_everyday && kinds > 2));
+}
 
 size_t BusyHosts::circles_for(const tensor::CellStore& store, const Terms& terms) {
   sources_.update(store.labels()[kSrc]);
@@ -112,13 +111,13 @@ void BusyHosts::start(const tensor::CellStore& store, const Terms& terms) {
 }
 
 // Returns false if too little would be left. Expired clients must hide no scan, so a generation
-// fades early.
+// goes early.
 bool BusyHosts::age(const tensor::CellStore& store, const Terms& terms) {
   const std::map<Key, int64_t> bins = store.nonzeros_by_time();
   if (bins.empty() || !oldest_bin_) return false;
   const uint64_t oldest = bins.begin()->first.low;
   if (oldest <= *oldest_bin_) {
-    oldest_bin_ = std::max(oldest, living().front().first_bin);
+    oldest_bin_ = std::max(oldest, generations_.front().first_bin);
     return true;
   }
   const uint64_t young = generations_.back().first_bin;
@@ -126,7 +125,7 @@ bool BusyHosts::age(const tensor::CellStore& store, const Terms& terms) {
   for (const auto [bin, cells] : bins) left += bin.low >= young ? cells : 0;
   if (generations_.size() == 1 || oldest > young) return false;
   if (store.nonzeros() <= terms.most_reread_cells || left < store.nonzeros() / 4) return false;
-  if (std::exchange(has_faded_, true)) generations_.erase(generations_.begin());
+  generations_.erase(generations_.begin());
   generations_.push_back({young + span_seconds_});
   oldest_bin_ = young;
   return true;
@@ -194,7 +193,7 @@ void BusyHosts::count(const tensor::Table& cells, std::span<const tensor::Labels
     const Key port = labels[kPort][index[kPort][row]];
     if (cells.after[row] <= 0 || flows::is_unsure(port)) continue;
     if (!known_good_.empty() && known_good_.contains(caller)) continue;
-    mark(*own, index[kDst][row], caller, marks_of(hash(caller), port, cells.after[row]));
+    mark(*own, index[kDst][row], caller, Marks::of(caller, port, cells.after[row]));
   }
 }
 
@@ -216,7 +215,6 @@ void BusyHosts::add(const tensor::Cells& cells, const tensor::CellStore& store) 
 
 void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& changes,
                        const Terms& terms) {
-  if (const auto whole = std::exchange(whole_, {})) *this = *whole;
   const int64_t stored = store.nonzeros();
   uncounted_ += std::max<int64_t>(stored - std::exchange(stored_, stored) - changes.nonzeros(), 0);
   if (uncounted_ <= stored / 4 && follow(store, terms)) return add(changes, store);
@@ -224,24 +222,13 @@ void BusyHosts::update(const tensor::CellStore& store, const tensor::Cells& chan
   add(store.cells(), store);
 }
 
-const BusyHosts& BusyHosts::whole(const tensor::CellStore& store, const Terms& terms) const {
-  if (!whole_) {
-    const auto counted = std::make_shared<BusyHosts>();
-    counted->update(store, {}, terms);
-    whole_ = counted;
-  }
-  return *whole_;
-}
-
 // Its own, and those of the circle.
-std::pair<Marks, Marks> BusyHosts::marks_at(tensor::Index destination, uint64_t circle,
-                                            std::span<Generation> generations) const {
+std::pair<Marks, Marks> BusyHosts::marks_at(tensor::Index destination, uint64_t circle) const {
   Marks own;
   Marks of_circle;
-  for (Generation& it : generations) {
-    own = joined(own, load(it.by_host[destination]));
-    if (has_sites())
-      of_circle = joined(of_circle, load(it.by_circle[spot_of(destination, circle)]));
+  for (Generation& it : generations_) {
+    own = own | load(it.by_host[destination]);
+    if (has_sites()) of_circle = of_circle | load(it.by_circle[spot_of(destination, circle)]);
   }
   if (!has_sites()) return {own, own};
   own.callers &= of_circle.callers;
@@ -249,14 +236,14 @@ std::pair<Marks, Marks> BusyHosts::marks_at(tensor::Index destination, uint64_t 
   return {own, of_circle};
 }
 
-bool BusyHosts::is_busy(tensor::Index destination, uint64_t circle,
-                        std::span<Generation> generations) const {
-  const auto [own, of_circle] = marks_at(destination, circle, generations);
-  return are_busy(own) && are_busy(of_circle);
+bool BusyHosts::contains(tensor::Index destination, uint64_t circle) const {
+  if (is_settled(destination)) return true;
+  const auto [own, of_circle] = marks_at(destination, circle);
+  return own.are_busy() && of_circle.are_busy();
 }
 
 bool BusyHosts::has_many_callers(tensor::Index destination, uint64_t circle) const {
-  return is_settled(destination) || has_many(marks_at(destination, circle, living()).first.callers);
+  return is_settled(destination) || has_many(marks_at(destination, circle).first.callers);
 }
 
 }  // namespace tidecp::findings

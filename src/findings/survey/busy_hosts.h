@@ -8,10 +8,9 @@
 
 namespace tidecp::findings {
 
-// The destinations that many of a worker's sources call. A source that calls mostly those is a
-// client of some service, or a monitor, however many they are. Known-good sources do not count, and
-// a destination is busy only for the circle of callers that makes it so. Scanners of the same hosts
-// must not hide each other, so the calls must also vary as those of clients do.
+// The destinations that many of a worker's sources call, which spare it looking at most cells. No
+// rule goes by them: see other_callers.h. Known-good sources do not count, and a destination is
+// busy only for the circle of callers that makes it so.
 class BusyHosts {
  public:
   // What the cells of a destination have in common. Their order does not matter.
@@ -21,32 +20,25 @@ class BusyHosts {
     uint16_t rank : 12 = 0;   // Of one of the ports,
     uint16_t counts : 4 = 0;  // and a bit for each count there. A heavy cell sets them all.
 
-    bool operator==(const Marks&) const = default;
+    static Marks of(Key caller, Key port, double flows);
+    Marks operator|(Marks other) const;
+
+    // Scanners of the same hosts must not hide each other, so the calls must also vary as those of
+    // clients do.
+    bool are_busy() const;
   };
 
   // `changes` are those since the last call, and it counts only them, on all threads. It reads the
   // store at first, if others are known to be good, and if many cells have moved in.
   //
   // A small store is read at each expiry too. A large one's cells are kept in two *generations* of
-  // half a window each, and the old one *fades* once any of it has expired: only may_contain()
-  // then goes by it.
+  // half a window each, and the old one goes once any of it has expired.
   void update(const tensor::CellStore& store, const tensor::Cells& changes, const Terms& terms);
 
   // Whether the indexes of these labels are those that the questions take.
   bool knows(const tensor::Labels& destinations) const { return destinations.agrees_with(known_); }
 
-  bool contains(tensor::Index destination, uint64_t circle) const {
-    return is_settled(destination) || is_busy(destination, circle, living());
-  }
-
-  // Whether it is busy if callers count that may have expired.
-  bool may_contain(tensor::Index destination, uint64_t circle) const {
-    return has_faded_ && is_busy(destination, circle, generations_);
-  }
-
-  // Those of all cells, with none faded. The store is that of the last update(), and the next one
-  // goes on from the result. It may read the store, and only one thread may call it at a time.
-  const BusyHosts& whole(const tensor::CellStore& store, const Terms& terms) const;
+  bool contains(tensor::Index destination, uint64_t circle) const;
 
   // Whether it has more callers than the address of a moving beacon may. No cell can undo that.
   bool has_many_callers(tensor::Index destination, uint64_t circle) const;
@@ -84,15 +76,11 @@ class BusyHosts {
   size_t spot_of(tensor::Index destination, uint64_t circle) const;
   void mark(Generation& generation, tensor::Index destination, Key caller, Marks marks);
   void count(const tensor::Table& cells, std::span<const tensor::Labels> labels);
-  std::span<Generation> living() const {
-    return std::span(generations_).subspan(has_faded_ ? 1 : 0);
-  }
-  std::pair<Marks, Marks> marks_at(tensor::Index destination, uint64_t circle,
-                                   std::span<Generation> generations) const;
+  std::pair<Marks, Marks> marks_at(tensor::Index destination, uint64_t circle) const;
   bool is_settled(tensor::Index destination) const {
-    return living().front().is_settled(destination) || generations_.back().is_settled(destination);
+    return generations_.front().is_settled(destination) ||
+           generations_.back().is_settled(destination);
   }
-  bool is_busy(tensor::Index destination, uint64_t circle, std::span<Generation> generations) const;
 
   tensor::Labels known_;
   Networks known_good_ = Networks::of({});
@@ -104,8 +92,6 @@ class BusyHosts {
   uint64_t span_seconds_ = 0;
   std::optional<uint64_t> oldest_bin_;           // That it may have cells of.
   mutable std::vector<Generation> generations_;  // The oldest first.
-  bool has_faded_ = false;                       // Whether that one has.
-  mutable std::shared_ptr<const BusyHosts> whole_;
 };
 
 }  // namespace tidecp::findings

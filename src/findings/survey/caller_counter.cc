@@ -77,7 +77,7 @@ std::span<const Neighbourhood> CallerCounter::Intake::add(const Bundle& bundle) 
     }
   }
   if (!is_recount_) counter_.count_strangers(fibres, {strangers, stranger_count});
-  if (site_of(bundle.source) == 0) return near_;
+  if (reader_.terms.circle_of_caller(bundle.source) == 0) return near_;
   for (const Fibre& fibre : fibres) {
     const std::atomic_ref word(counter_.shared_.words[fibre.host / 32]);
     const uint32_t bit = 1U << fibre.host % 32;

@@ -106,20 +106,10 @@ bool Census::leads_to(const Basis& now, const tensor::Cells& changes) const {
   return basis_ && basis_->tiles == now.tiles &&
          std::ranges::equal(basis_->labels, now.labels, agree) &&
          basis_->terms.known_good == now.terms.known_good &&
+         basis_->terms.networks == now.terms.networks &&
          basis_->terms.retained_bins == now.terms.retained_bins &&
          basis_->terms.oldest_bin == now.terms.oldest_bin &&
          basis_->digest + changes.digest() == now.digest && scans_.own_scans().crowded_out.empty();
-}
-
-// A scattered scan ends once others make its hosts busy.
-std::vector<Key> Census::sources_to_recount(const tensor::Cells& changes) const {
-  std::vector<Key> sources = keys_named(changes, kSrc);
-  const Networks called = Networks::of({}, keys_named(changes, kDst));
-  for (const Packed& scan : scans_.own_scans().found) {
-    if (scan.kind == Kind::kHostScan && scan.names_any(called))
-      sources.push_back(scan.subject().host);
-  }
-  return sources;
 }
 
 // Returns those that then need no recount.
@@ -160,7 +150,7 @@ bool Census::update(const FibreReader& reader, const tensor::Cells* changes) {
     count(reader, nullptr);
   } else if (!changes->empty()) {
     const std::set<Key> amended = amend_large_sources(reader, *changes);
-    std::vector<Key> keys = sources_to_recount(*changes);
+    std::vector<Key> keys = keys_named(*changes, kSrc);
     std::erase_if(keys, [&](Key it) { return amended.contains(it); });
     const Networks sources = Networks::of({}, keys);
     scans_.forget(sources);

@@ -66,7 +66,6 @@ class Census {
   bool is_stopped() const { return stop_ != nullptr && *stop_; }
   bool take_room(const Clues& clues, const Terms& terms);
   bool leads_to(const Basis& now, const tensor::Cells& changes) const;
-  std::vector<Key> sources_to_recount(const tensor::Cells& changes) const;
   std::set<Key> amend_large_sources(const FibreReader& reader, const tensor::Cells& changes);
   void count(const FibreReader& reader, const tensor::LabelSet* sources);
   void keep_clues(const FibreReader& reader, std::span<const Key> sources);

@@ -111,7 +111,11 @@ bool Outline::may_scatter(uint64_t site, uint64_t fibres) const {
     } else if (may_be_even || uneven_ports++ < kPolicy.most_scattered_ports) {
       probes += light;
     }
-    is_wide |= (Policy::is_web(port) ? on_web += light : light) >= kPolicy.scattered_hosts_on(port);
+    on_web += Policy::is_web(port) ? light : 0;
+    if ((Policy::is_web(port) ? on_web : light) < kPolicy.scattered_hosts_on(port))
+      continue;
+    if (counts->may_be_even()) return true;  // The others may have come later.
+    is_wide = true;
   }
   return is_wide && probes >= kPolicy.scattered_source_share * others;
 }

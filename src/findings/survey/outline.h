@@ -24,8 +24,8 @@ class Outline {
   // The hosts that may have a quiet source's share of its fibres.
   std::vector<Key> leading_hosts() const;
 
-  // False if no scan of scattered hosts can be most of what the source does, unless it also has a
-  // port scan.
+  // False if no scan of scattered hosts can be or have been most of what the source does, unless it
+  // also has a port scan.
   bool may_scatter() const;
 
   // The ports that such a scan may have.

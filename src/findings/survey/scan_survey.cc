@@ -1,10 +1,13 @@
 #include "findings/survey/scan_survey.h"
 
+#include <variant>
+
 #include "base/bytes.h"
 #include "base/parallel.h"
 #include "findings/rules/scans.h"
 #include "findings/runs.h"
 #include "findings/sites.h"
+#include "findings/survey/other_callers.h"
 
 namespace tidecp::findings {
 namespace {
@@ -16,10 +19,12 @@ using Measured = std::pair<Aim, Width>;
 struct Opening {
   Scans scans;
   ByHost<Nomination> shared;
+  size_t most_excusable = 0;  // Of any worker's own sources.
 
   void add(const Opening& other) {
     scans.add(other.scans);
     shared.add(other.shared);
+    most_excusable = std::max(most_excusable, other.most_excusable);
   }
 };
 
@@ -53,8 +58,8 @@ void add_leading_hosts(const Outline& outline, std::vector<Aim>& aims) {
   make_distinct(aims);
 }
 
-// Of a source that is not shared. Nothing if it takes a whole counter to decide.
-std::optional<Scans> scans_of(const SourceCounter& counter, const Part& part) {
+// What may be scanned by a source that is not shared.
+Targets targets_of(const SourceCounter& counter, const Part& part) {
   Nomination named = counter.nominate(part);
   if (!named.is_complete()) {
     SoloTeam alone;
@@ -68,14 +73,14 @@ std::optional<Scans> scans_of(const SourceCounter& counter, const Part& part) {
                      .sift(part.source, named.aims, named.outline.fibres_by_site());
     named.aims.resize(std::min(named.aims.size(), kPolicy.most_aims));
   }
-  Targets targets = targets_of(part.source, named.outline, named.aims);
+  return targets_of(part.source, named.outline, named.aims);
+}
+
+Scans scans_of(const SourceCounter& counter, const Part& part, const Tally& tally) {
   Scans scans;
-  if (targets.empty()) return scans;
-  const Tally tally = counter.count(part, targets, Keep::kNone);
-  if (is_undecided(targets, tally)) return std::nullopt;
-  if (targets = judge(part.source, tally); !targets.empty())
+  if (const Targets targets = judge(part.source, tally); !targets.empty())
     scans.found = describe_scans(part.source, targets, counter.count(part, targets, Keep::kAll));
-  if (targets = judge_lapsed(part.source, tally); !targets.empty())
+  if (const Targets targets = judge_lapsed(part.source, tally); !targets.empty())
     scans.lapsed = {describe_lapsed(part.source, targets, counter.count_lapsed(part, targets))};
   return scans;
 }
@@ -85,17 +90,55 @@ std::optional<Scans> scans_of(const SourceCounter& counter, const Part& part) {
 // A few at a time, since only the best are kept.
 void ScanSurvey::add_own(const SourceCounter& counter, std::span<const Part> parts) {
   constexpr size_t kAtOnce = 1 << 14;
-  std::vector<Part> undecided;
   for (size_t first = 0; first < parts.size(); first += kAtOnce) {
-    std::vector<std::optional<Scans>> found(std::min(kAtOnce, parts.size() - first));
-    parallel_for(found.size(),
-                 [&](size_t i, int /*slot*/) { found[i] = scans_of(counter, parts[first + i]); });
-    for (size_t i = first; std::optional<Scans> & it : found) {
-      it ? scans_.add(*std::move(it)) : undecided.push_back(parts[i]);
-      ++i;
+    const std::span some = parts.subspan(first, std::min(kAtOnce, parts.size() - first));
+    std::vector<std::variant<Scans, Targets>> found(some.size());
+    parallel_for(some.size(), [&](size_t i, int /*slot*/) {
+      Targets targets = targets_of(counter, some[i]);
+      if (targets.empty()) return;
+      const Tally tally = counter.count(some[i], targets, Keep::kNone);
+      if (excusable(some[i].source, tally).empty()) {
+        found[i] = scans_of(counter, some[i], tally);
+      } else {
+        found[i] = std::move(targets);
+      }
+    });
+    for (size_t i = 0; i < some.size(); ++i) {
+      if (Scans* const scans = std::get_if<Scans>(&found[i])) {
+        scans_.add(std::move(*scans));
+      } else {
+        excusable_[some[i].source] = {some[i], std::get<Targets>(std::move(found[i]))};
+      }
     }
   }
-  if (!undecided.empty()) add_own(counter.whole(), undecided);
+}
+
+// Collective. The root gets the scans of all members' excusable sources, of which each has `most`
+// at most. They take turns, so that no message is large.
+Scans ScanSurvey::judge_excusable(Team& team, const SourceCounter& counter, size_t most) const {
+  const size_t at_once =
+      std::max<size_t>(kPolicy.most_estimated / kPolicy.sampled_hosts / team.size(), 1);
+  Scans scans;
+  auto next = excusable_.begin();
+  for (size_t first = 0; first < most; first += at_once) {
+    std::vector<const std::pair<Part, Targets>*> some;
+    std::map<Key, Tally> tallies;
+    for (; next != excusable_.end() && some.size() < at_once; ++next) {
+      some.push_back(&next->second);
+      tallies[next->first];
+    }
+    parallel_for(some.size(), [&](size_t i, int /*slot*/) {
+      const auto& [part, targets] = *some[i];
+      tallies.at(part.source) = counter.count(part, targets, Keep::kNone);
+    });
+    find_busy(team, counter.reader(), tallies);
+    std::vector<Scans> found(some.size());
+    parallel_for(some.size(), [&](size_t i, int /*slot*/) {
+      found[i] = scans_of(counter, some[i]->first, tallies.at(some[i]->first.source));
+    });
+    for (Scans& it : found) scans.add(std::move(it));
+  }
+  return most > 0 ? sum(team, scans) : scans;
 }
 
 void ScanSurvey::add_shared(const SourceCounter& counter, const Part& part,
@@ -112,6 +155,7 @@ void ScanSurvey::abandon(const Part& part) {
 void ScanSurvey::forget(const Networks& sources) {
   for (std::vector<Packed>* scans : {&scans_.found, &scans_.lapsed})
     std::erase_if(*scans, [&](const Packed& it) { return it.has_source_among(sources); });
+  std::erase_if(excusable_, [&](const auto& it) { return sources.contains(it.first); });
   std::erase_if(shared_, [&](const auto& it) { return sources.contains(it.first); });
 }
 
@@ -309,17 +353,14 @@ ScanSurvey::Result ScanSurvey::finish(Team& team, const SourceCounter& counter) 
   const auto count = [&](const std::map<Key, Targets>& questions, Keep keep) {
     return answer<Tally>(team, questions, [&](Shared& source, const Targets& targets) {
       Memo& last = keep == Keep::kAll ? source.labels : source.counts;
-      if (const uint64_t asked = checksum(wire::encode(targets)); last.targets != asked) {
+      if (const uint64_t asked = checksum(wire::encode(targets)); last.targets != asked)
         last = {asked, counter.count(source.part, targets, keep)};
-        if (keep == Keep::kNone && is_undecided(targets, last.tally))
-          last.tally = counter.whole().count(source.part, targets, keep);
-      }
       return last.tally;
     });
   };
 
   const Terms& terms = counter.reader().terms;
-  Opening all = sum(team, Opening{scans_, nominations(team.size(), terms)});
+  Opening all = sum(team, Opening{scans_, nominations(team.size(), terms), excusable_.size()});
   Result result{.scans = std::move(all.scans), .shared = std::move(all.shared)};
   for (const auto& [source, it] : result.shared.values) {
     if ((it.listings & Nomination::kAbandoned) != 0) result.abandoned.push_back(source);
@@ -328,12 +369,16 @@ ScanSurvey::Result ScanSurvey::finish(Team& team, const SourceCounter& counter) 
   for (const auto& [source, it] : shared_) {
     if (it.part.share == 1) result.addresses.values[source] = it.nomination.addresses;
   }
-  const std::map<Key, Targets> wide = team.agree(sift(team, counter, result));
+  const auto [wide, most_excusable] =
+      team.agree(std::pair(sift(team, counter, result), all.most_excusable));
+  result.scans.add(judge_excusable(team, counter, most_excusable));
   if (wide.empty()) return result;
 
   std::map<Key, Targets> scanned;
   std::map<Key, Targets> lapsed;
-  for (const auto& [source, tally] : count(wide, Keep::kNone).values) {
+  std::map<Key, Tally> tallies = count(wide, Keep::kNone).values;
+  find_busy(team, counter.reader(), tallies);
+  for (const auto& [source, tally] : tallies) {
     if (Targets targets = judge(source, tally); !targets.empty())
       scanned[source] = std::move(targets);
     if (Targets targets = judge_lapsed(source, tally); !targets.empty())

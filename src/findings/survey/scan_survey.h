@@ -41,7 +41,7 @@ class ScanSurvey {
   bool amend(const SourceCounter& counter, Key source, const std::map<Endpoint, double>& gains,
              FibreReader::SlotVisitor visitor);
 
-  // Those of the sources that are not shared.
+  // Those of the sources that this worker can judge alone.
   const Scans& own_scans() const { return scans_; }
 
   // Collective. Only the root's result means anything, but for the addresses.
@@ -74,7 +74,10 @@ class ScanSurvey {
   Aims settle(Team& team, const SourceCounter& counter, Result& result);
   std::map<Key, Targets> sift(Team& team, const SourceCounter& counter, Result& result);
 
+  Scans judge_excusable(Team& team, const SourceCounter& counter, size_t most) const;
+
   Scans scans_;
+  std::map<Key, std::pair<Part, Targets>> excusable_;  // Own sources that other callers may excuse.
   std::map<Key, Shared> shared_;
 };
 

@@ -23,11 +23,7 @@ class Tallier {
 
   Tallier(const SourceCounter& counter, const Targets& targets, Keep keep,
           const SourceCounter::IsHeld& is_held)
-      : busy_(counter.busy()),
-        terms_(counter.reader().terms),
-        targets_(targets),
-        keep_(keep),
-        is_held_(is_held) {}
+      : terms_(counter.reader().terms), targets_(targets), keep_(keep), is_held_(is_held) {}
 
   void add(const Bundle& bundle) {
     const bool has_scopes = terms_.known_good.has_scopes(bundle.source);
@@ -36,7 +32,7 @@ class Tallier {
       const Fibre& fibre = bundle.fibres[i];
       const Endpoint end{hosts[i], bundle.port_of(fibre)};
       if (has_scopes && terms_.known_good.covers(bundle.source, end.host, end.port)) continue;
-      ++tally_.counts.fibres_by_site[site_of(bundle.source, end.host)];
+      ++tally_.counts.by_site[site_of(bundle.source, end.host)][fibre.beats.front().bin];
       if (targets_.destinations.contains(end.host)) add_to_victim(end, fibre);
       if (targets_.has_probe(end.host, end.port)) add_on_port(bundle.source, end, fibre);
     }
@@ -93,18 +89,12 @@ class Tallier {
     Fan::Spread& spread = fan.by_site[site_of(source, host)];
     ++spread.hosts;
     spread.flows += flows_as_probe(fibre.beats);
-    spread.least_hash = std::min(spread.least_hash, hash(host));
+    spread.add_to_sample(host);
     spread.passes.add_target(fibre.beats);
-    if (const uint64_t circle = circle_of(source, host); busy_.contains(fibre.host, circle)) {
-      ++spread.busy;
-    } else {
-      spread.maybe_busy += busy_.may_contain(fibre.host, circle);
-    }
     if (targets_.ports.at(port).networks.contains(network_of(host)))
       ++fan.by_network[network_of(host)];
   }
 
-  const BusyHosts& busy_;
   const Terms& terms_;
   const Targets& targets_;
   Keep keep_;

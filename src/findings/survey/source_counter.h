@@ -71,9 +71,6 @@ class SourceCounter {
   const FibreReader& reader() const { return reader_; }
   const BusyHosts& busy() const { return busy_; }
 
-  // One that counts no host as maybe busy. See BusyHosts::whole().
-  SourceCounter whole() const { return {reader_, busy_.whole(reader_.store, terms_)}; }
-
   // It first passes each bundle to the visitor.
   Nomination nominate(
       const Part& part, FibreReader::SlotVisitor visitor = [](int, const Bundle&) {}) const;

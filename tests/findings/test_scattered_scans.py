@@ -1,11 +1,8 @@
-"""Scattered probes fill no block, so two judgements of them still go wrong."""
-
-import pytest
+"""Scattered probes fill no block, so they are judged by their share of a source's traffic, and by a sample."""
 
 from support.findings import Feed, Row
 from support.trial import StartCluster
 
-pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError)
 SCANNER = "10.99.0.1"
 
 
