@@ -52,4 +52,7 @@ So `test_a_small_batch_costs_few_bytes_with_all_that_follows_it` still has its e
 ## In a load
 
 The rests of full surveys went by the latest version's size, which during a first load is that of its first batch. They now go by the stored cells, and so do searches. At 625M cells a worker that is 21 minutes and not 15.
+On 12 machines with 660M cells each, a survey of beacons (111 s), two searches (187 and 56 s) and a full survey (306 s) ran beside a load's last refresh, and took a third of the processors. A low priority was not enough. So above 5M cells a worker none of them now begins while a version waits for a refresh, until it is twice overdue.
+One full survey then follows the load. It does not give up when a feed begins, as that of a pause does, and it makes the survey of beacons needless.
+
 A survey that has run for a minute used to be hurried, even beside the refresh that a version waits for. Then it now keeps to spare time for 15 minutes. Nor does a full survey begin during an expiry, which would outdate it: that run made two in a row at its end.

@@ -226,6 +226,8 @@ struct Policy {
   Duration full_rest_per_cell = 2us;
   Duration longest_shared_rest = 15min;
   Duration least_full_rest = 2s;
+  uint64_t cells_that_yield =
+      5'000'000;  // Of a worker. With so many, see SurveySchedule::must_yield().
 
   // It comes at once after a pause in the entries. That must last as long as recent full surveys
   // have, whose time is forgiven at this rate.

@@ -44,6 +44,7 @@ SurveyStart SurveyJobs::take_start(const Plan& plan) {
        .nonzeros = stored_nonzeros(plan),
        .workers = plan.attempt.workers->size(),
        .quiet = state.backlog.pending_entries == 0 ? now - plan.last_round_at : 0s,
+       .awaits_refresh = plan.jobs.awaits_refresh,
        .expiring = plan.jobs.expiring,
        .loading = state.latest() == nullptr || plan.pace.is_load(),
        .stamp = hash(figures.window_start.value_or(Key()), latest.batches + known_good) ^

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "findings/policy.h"
+#include "engine/survey/survey_schedule.h"
 
 namespace tidecp::engine {
 namespace {
@@ -53,10 +53,10 @@ bool PatternSchedule::take_start(const Situation& now) {
   is_outdated_ |= lacks_late_rows_ && may_read_again(now.now);
   const Duration since_start = now.now - *started_at_;
   const Duration rest = now.now - ended_at_;
-  const Duration rest_in_load =
-      std::max(findings::kPolicy.longest_shared_rest,
-               Duration(findings::kPolicy.full_rest_per_cell * (now.nonzeros / now.workers)));
-  if (!is_outdated_ || rest < kLeastRest || (now.loading && since_start < rest_in_load))
+  const uint64_t cells = now.nonzeros / now.workers;
+  if (!is_outdated_ || rest < kLeastRest ||
+      (now.loading && since_start < SurveySchedule::rest_in_load(cells)) ||
+      SurveySchedule::must_yield(now.awaits_refresh, cells, since_start))
     return false;
   const bool has_grown = entries_ > 0 && entries_ >= kGrowth * now.nonzeros;
   const bool is_due = since_start >= (is_hurried_ ? kLongestRestInHurry : kLongestRest) ||

@@ -16,6 +16,7 @@ class PatternSchedule {
     bool loading = false;  // A backlog needs the processors.
     uint64_t stamp = 0;    // It changes with the window and the known-good list.
     size_t workers = 1;
+    bool awaits_refresh = false;  // A version does.
   };
 
   struct Outcome {

@@ -57,6 +57,16 @@ TEST(PatternSchedule, ALargeLoadIsSearchedLessOften) {
   }
 }
 
+TEST(PatternSchedule, ALargeTensorWaitsForARefreshButNotForEver) {
+  for (const auto [nonzeros, minutes] : {std::pair(1'000'000, 1), {100'000'000, 30}}) {
+    PatternSchedule schedule;
+    PatternSchedule::Situation now{
+        .nonzeros = uint64_t(nonzeros), .quiet = 1min, .awaits_refresh = true};
+    while (!schedule.take_start(now)) now.now += 1min;
+    EXPECT_EQ(now.now, Time() + minutes * 1min);
+  }
+}
+
 TEST(PatternSchedule, AFewEntriesWaitForALongPause) { EXPECT_EQ(starts_of(1, 5), std::vector{50}); }
 
 }  // namespace

@@ -60,7 +60,8 @@ void PatternSearches::plan(Plan& plan) {
        .loading = plan.pace.is_load(),
        .stamp = hash(plan.share.window().first,
                      state.findings.known_good_stamp(worker_.env().wall_seconds())),
-       .workers = plan.attempt.workers->size()});
+       .workers = plan.attempt.workers->size(),
+       .awaits_refresh = plan.jobs.awaits_refresh});
   command_.may_read_again = command_.start && schedule_.may_read_again(plan.now());
   command_.is_hurried = command_.start && schedule_.is_hurried();
 }

@@ -30,6 +30,17 @@ bool is_overdue(const SurveySchedule::Situation& now, Duration rest) {
 
 }  // namespace
 
+Duration SurveySchedule::rest_in_load(uint64_t cells_of_worker) {
+  return std::max<Duration>(kPolicy.longest_shared_rest,
+                            kPolicy.full_rest_per_cell * cells_of_worker);
+}
+
+bool SurveySchedule::must_yield(bool awaits_refresh, uint64_t cells_of_worker,
+                                Duration since_last) {
+  return awaits_refresh && cells_of_worker >= kPolicy.cells_that_yield &&
+         since_last < 2 * rest_in_load(cells_of_worker);
+}
+
 void SurveySchedule::note_round(uint64_t entries, Key newest_time) {
   entries_ += entries;
   has_new_bin_ |= newest_time > newest_time_;
@@ -60,11 +71,13 @@ bool SurveySchedule::is_full_due(const Situation& now, Duration rest) const {
   // The findings count an expired bin until the next full survey. If bins are shorter than a rest,
   // that comes no sooner, or the surveys would never pause.
   const bool has_expired = moved_at_ > full_.at && moved_at_ >= moved_before_ + rest;
-  return full_.is_due(now.now, is_leaving || has_expired ? least_rest(now) : rest);
+  return full_.is_due(now.now, is_leaving || has_expired || has_loaded_ ? least_rest(now) : rest);
 }
 
 std::optional<SurveyDepth> SurveySchedule::choose_deep(const Situation& now) const {
-  if (now.surveys.deep != SurveyState::Deep::kNone) return std::nullopt;
+  if (now.surveys.deep != SurveyState::Deep::kNone ||
+      must_yield(now.awaits_refresh, now.nonzeros / now.workers, now.surveys.since_full))
+    return std::nullopt;
   const auto rest = std::max<Duration>(
       {least_rest(now), kPolicy.full_rest_per_cell * (now.nonzeros / now.workers),
        std::min<Duration>(kPolicy.full_rest_per_cell * now.nonzeros, kPolicy.longest_shared_rest)});
@@ -87,6 +100,8 @@ SurveyStart SurveySchedule::take_start(const Situation& now) {
   if (std::exchange(window_start_, now.surveys.window_start) < now.surveys.window_start)
     moved_before_ = std::exchange(moved_at_, now.now);
   if (!stamp_) moved_before_ = moved_at_ = now.now;
+  if (!stamp_) counted_nonzeros_ = now.nonzeros;
+  has_loaded_ |= now.loading && now.nonzeros > 2 * counted_nonzeros_;
   if (now.surveys.has_published && !std::exchange(has_published_, true)) {
     quick_.at -= quick_interval(now.workers);
     full_.at -= kPolicy.least_full_rest;
@@ -109,6 +124,8 @@ SurveyStart SurveySchedule::take_start(const Situation& now) {
     if (depth == SurveyDepth::kFull) {
       before_full_ = {full_.at, counted_time_};
       full_ = beacons_;
+      counted_nonzeros_ = now.nonzeros;
+      has_loaded_ = false;
       counted_time_ = std::max(current_time_, Key{0, now.surveys.window_start.low + 1});
     }
     first_entries_at_ = now.now;

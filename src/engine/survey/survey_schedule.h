@@ -47,13 +47,19 @@ class SurveySchedule {
     SurveyState surveys;
     uint64_t nonzeros = 0;
     size_t workers = 1;
-    Duration quiet{};       // For how long no entries have come or waited.
-    bool expiring = false;  // A bin is about to leave, which would outdate a full survey.
-    bool loading = false;   // A backlog needs the processors.
+    Duration quiet{};             // For how long no entries have come or waited.
+    bool awaits_refresh = false;  // A version does.
+    bool expiring = false;        // A bin is about to leave, which would outdate a full survey.
+    bool loading = false;         // A backlog needs the processors.
     // It changes with the latest version's batches, window and components, and with the known-good
     // hosts.
     uint64_t stamp = 0;
   };
+
+  // Whether reading all cells would slow a refresh that a version waits for. Such refreshes may
+  // follow each other for ever, so that holds only until a reading is twice overdue.
+  static bool must_yield(bool awaits_refresh, uint64_t cells_of_worker, Duration since_last);
+  static Duration rest_in_load(uint64_t cells_of_worker);
 
   void note_round(uint64_t entries, Key newest_time);
 
@@ -94,6 +100,8 @@ class SurveySchedule {
   Time moved_at_;      // When that last rose, or the attempt began,
   Time moved_before_;  // and the time before.
   uint64_t given_up_ = 0;
+  uint64_t counted_nonzeros_ = 0;  // As of the last full survey, or of the attempt's start.
+  bool has_loaded_ = false;  // A load has doubled those, so most cells have had no full survey.
   std::optional<uint64_t> stamp_;
   bool has_published_ = false;
 };

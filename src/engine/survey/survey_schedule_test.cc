@@ -108,6 +108,23 @@ TEST(SurveySchedule, AFeedThatStaysABacklogIsSurveyed) {
   EXPECT_EQ(full_surveys(true, 3600), (std::vector{900, 1800, 2700}));
 }
 
+TEST(SurveySchedule, ALoadHasOneDeepSurveyAfterItsLastRefreshThoughAFeedFollows) {
+  SurveySchedule schedule;
+  SurveySchedule::Situation now{.surveys = {.has_published = true}, .workers = 48};
+  std::vector<std::pair<int, SurveyStart>> deep;
+  for (int second = 0; second < 1700; ++second, now.now += 1s, now.surveys.since_full += 1s) {
+    now.loading = second < 1000;
+    now.awaits_refresh = second < 1500;
+    now.nonzeros = 30'000'000UL * std::min(second, 1000);
+    now.quiet = now.awaits_refresh && !now.loading ? 1s * (second - 999) : 0s;
+    if (now.quiet == 0s) schedule.note_round(1'500'000, {});
+    const SurveyStart start = schedule.take_start(now);
+    if (start.deep) deep.emplace_back(second, start);
+    if (start.deep == SurveyDepth::kFull) now.surveys.since_full = {};
+  }
+  EXPECT_EQ(deep, (std::vector{std::pair(1500, SurveyStart{.deep = SurveyDepth::kFull})}));
+}
+
 TEST(SurveySchedule, FrequentAttemptsDoNotPutOffAFullSurveyForEver) {
   EXPECT_EQ(full_surveys(false, 400), (std::vector{900, 1800, 2700}));
 }

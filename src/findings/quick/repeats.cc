@@ -32,8 +32,11 @@ void Repeats::watch(const tensor::Table& cells, std::span<const tensor::Labels> 
   for (uint32_t row = 0; row < cells.size(); ++row) {
     risen[size] = row;
     size += int{cells.after[row] >= kPolicy.repeated_flows} &
-            int{cells.before[row] < kPolicy.repeated_flows} &
-            int{!is_service_.contains(cells.index[kDst][row])};
+            int{cells.before[row] < kPolicy.repeated_flows};
+  }
+  for (const uint32_t row : std::span(risen).first(std::exchange(size, 0))) {
+    risen[size] = row;
+    size += int{!is_service_.contains(cells.index[kDst][row])};
   }
   const auto index = [&](size_t i, int mode) { return cells.index[mode][risen[i]]; };
   const auto key = [&](size_t i, int mode) { return labels[mode][index(i, mode)]; };

@@ -112,8 +112,7 @@ bool Outline::may_scatter(uint64_t site, uint64_t fibres) const {
       probes += light;
     }
     on_web += Policy::is_web(port) ? light : 0;
-    if ((Policy::is_web(port) ? on_web : light) < kPolicy.scattered_hosts_on(port))
-      continue;
+    if ((Policy::is_web(port) ? on_web : light) < kPolicy.scattered_hosts_on(port)) continue;
     if (counts->may_be_even()) return true;  // The others may have come later.
     is_wide = true;
   }
