@@ -12,14 +12,14 @@ Gathering::Gathering(net::Rpc& rpc, std::function<void()> done)
 }
 
 void Gathering::begin(std::span<const ledger::Offer> admitted, Time due, uint64_t most_entries,
-                      Duration longest_write) {
+                      Duration slack) {
   const Time now = rpc_.env().now();
   awaited_.clear();
-  write_at_ = std::max(now, due - writing_took_);
-  deadline_ = write_at_ + longest_write;
+  write_at_ = std::max(now, due - std::min(writing_took_, slack));
+  deadline_ = std::max(now, due) + slack;
   for (const ledger::Offer& offer : admitted) awaited_.insert(offer.writer);
   const ledger::Gather gather{++serial_, write_at_ - now, most_entries / awaited_.size(),
-                              longest_write};
+                              deadline_ - write_at_};
   for (const NodeId writer : awaited_) rpc_.send(writer, gather);
 }
 

@@ -16,9 +16,9 @@ class Gathering {
   Gathering(net::Rpc& rpc, std::function<void()> done);
 
   // Has the writers of these stripes offer their next ones by `due`. Together they hold back at
-  // most `most_entries`. Their writes may take `longest_write`, and are then no longer awaited.
+  // most `most_entries`. They write at most `slack` before then, and are awaited as long after.
   void begin(std::span<const ledger::Offer> admitted, Time due, uint64_t most_entries,
-             Duration longest_write);
+             Duration slack);
 
   // Until then an admission would leave gathered batches behind.
   Time awaited_until() const { return awaited_.empty() ? Time::min() : deadline_; }
