@@ -49,6 +49,10 @@ class Mailbox {
   void count_work_apart() { is_apart_ = true; }
   void allow_throttling() { may_throttle_ = true; }
   Duration waited() const { return waited_; }
+  void note_wait(Duration waited) {
+    waited_ += waited;
+    resumed_at_ += waited;
+  }
 
  private:
   Duration ping_gap() const;

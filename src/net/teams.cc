@@ -125,6 +125,7 @@ void PeerTeam::abandon() { mailbox_->abandon(); }
 bool PeerTeam::abandoned() const { return mailbox_->ended(); }
 std::optional<NodeId> PeerTeam::suspect() const { return mailbox_->suspect(); }
 Duration PeerTeam::waited() const { return mailbox_->waited(); }
+void PeerTeam::note_wait(Duration waited) { mailbox_->note_wait(waited); }
 void PeerTeam::count_work_apart() { mailbox_->count_work_apart(); }
 void PeerTeam::allow_throttling() { mailbox_->allow_throttling(); }
 Duration PeerTeam::take_waking() { return mailbox_->take_waking(); }

@@ -67,6 +67,7 @@ class PeerTeam final : public Team {
 
   // The time that calls have spent waiting for other members. The slowest member waits least.
   Duration waited() const;
+  void note_wait(Duration waited);  // That was for them too, but outside any call.
 
   void dial(std::vector<size_t> hubs);  // So that they can be used without a wait.
   Duration take_waking();               // See Mailbox.

@@ -97,7 +97,7 @@ Time Admitter::next_admission() const {
 void Admitter::gather_after(std::span<const ledger::Offer> admitted) {
   uint64_t entries = 0;
   for (const ledger::Offer& offer : admitted) entries += offer.entries();
-  if (entries >= version_entries() * 7 / 8) return;
+  if (entries >= version_entries() * 7 / 8 || (more_.most_ahead.value > 0 && is_invited())) return;
   const std::optional<Time> due = pace_.foreseen_admission(freshness());
   if (admitted.empty() || !due) return;
   gathering_.begin(admitted, *due, version_entries() / 2, freshness() / 4);
@@ -191,8 +191,11 @@ std::optional<ledger::TurnAway> Admitter::next_turn_away() {
 
 bool Admitter::is_invited() const {
   const ledger::State& state = ledger_.state();
-  return more_.attempt == state.work.attempt && more_.after == state.catalog.last() &&
-         more_.after > state.published_through();
+  const ledger::Catalog& catalog = state.catalog;
+  if (more_.attempt != state.work.attempt || more_.after <= state.published_through()) return false;
+  return more_.after == catalog.last() ||
+         (catalog.saved_through <= more_.after && more_.after < catalog.last() &&
+          catalog.entries(more_.after, catalog.last()) < more_.most_ahead.value);
 }
 
 // An admission makes the version under way stale, so it normally waits for that to be published.

@@ -1,11 +1,13 @@
 #include "engine/attempt/delivery.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/parallel.h"
 #include "engine/attempt/seat_finder.h"
 #include "intake/stripe_format.h"
+#include "tensor/columns/loops.h"
 
 namespace tidecp::engine {
 namespace {
@@ -20,9 +22,15 @@ constexpr uint64_t kStripeOverheadEntries = 500;
 // bytes.
 constexpr uint64_t kMostEntriesInLoadRound = 2'000'000;
 
+// What is admitted ahead waits in memory and in the log, so it is small beside the tensor.
+constexpr uint64_t kMostAdmissionsAhead = 3;
+constexpr uint64_t kNonzerosForEntryAhead = 32;
+
 // A sparse cluster's writer routes at most so many workers' parts of a full round. It holds several
 // copies of them meanwhile, and after a failure it may have minutes of a load to deliver again.
 constexpr uint64_t kMostPartsOfWriter = 4;
+
+constexpr size_t kEnoughInPart = 32'768;
 
 // Small batches go together, so that each seat's part of them is worth encoding.
 std::vector<std::span<const BytesView>> bundle(std::span<const BytesView> batches, size_t seats) {
@@ -41,6 +49,18 @@ PackedEntries decode_bundle(std::span<const BytesView> batches) {
   std::vector<PackedEntries> parts(batches.size());
   std::ranges::transform(batches, parts.begin(), wire::decode<PackedEntries>);
   return parts.size() == 1 ? std::move(parts.front()) : PackedEntries::join(parts);
+}
+
+// Small parts are joined, so that they compress well.
+Bytes encode_parts(std::span<const PackedEntries> parts) {
+  wire::Writer writer;
+  for (size_t first = 0, end = 0; first < parts.size(); first = end) {
+    size_t entries = 0;
+    while (end < parts.size() && entries < kEnoughInPart) entries += parts[end++].size();
+    if (entries > 0)
+      writer.put(PackedEntries::join(parts.subspan(first, end - first)).compressed());
+  }
+  return writer.take();
 }
 
 void unpack_parts(BytesView bytes, std::vector<BytesView>& parts) {
@@ -118,6 +138,17 @@ StripeNumber round_end(const Attempt& attempt, StripeNumber after, bool is_load)
   return after;
 }
 
+void add_parts(const Attempt& attempt, std::vector<StripeNumber>& cuts, StripeNumber& through) {
+  while (through < attempt.state().catalog.last() && cuts.size() < kMostAdmissionsAhead) {
+    cuts.push_back(through);
+    through = round_end(attempt, through, /*is_load=*/true);
+  }
+}
+
+uint64_t admitted_ahead(uint64_t nonzeros, uint64_t version_entries) {
+  return std::min(kMostAdmissionsAhead * version_entries, nonzeros / kNonzerosForEntryAhead);
+}
+
 void uncache_stripes(const Attempt& attempt, StripeNumber after, StripeNumber through,
                      bool is_load) {
   attempt.env().locked([&]() LOCKED {
@@ -143,7 +174,8 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
 
   const auto bundles = bundle(batches, team.size());
   std::vector<PackedEntries> mine(bundles.size());
-  std::vector<std::vector<Bytes>> theirs(bundles.size(), std::vector<Bytes>(team.size()));
+  std::vector<std::vector<PackedEntries>> by_seat(seat_at ? team.size() : 0);
+  for (std::vector<PackedEntries>& parts : by_seat) parts.resize(bundles.size());
   parallel_for(bundles.size(), [&](size_t i, int) {
     PackedEntries entries = decode_bundle(bundles[i]);
     if (window_start) entries.keep_times(*window_start);
@@ -152,18 +184,17 @@ Delivery deliver(Team& team, std::span<const Fetched> own, std::optional<Key> wi
       return;
     }
     auto parts = entries.scatter(team.size(), atom, *seat_at);
-    for (size_t seat = 0; seat < team.size(); ++seat) {
-      if ((seat == team.seat() && !returns_sent) || parts[seat].empty()) continue;
-      theirs[i][seat] = wire::encode(wire::encode(parts[seat]));
-    }
-    mine[i] = std::move(parts[team.seat()]);
+    for (size_t seat = 0; seat < team.size(); ++seat) by_seat[seat][i] = std::move(parts[seat]);
   });
 
   std::vector<Bytes> outgoing(team.size());
-  for (std::vector<Bytes>& parts : theirs) {
-    for (size_t seat = 0; seat < team.size(); ++seat) outgoing[seat] += parts[seat];
-    parts.clear();
-  }
+  size_t routed = 0;
+  for (const PackedEntries& part : by_seat | std::views::join) routed += part.size();
+  tensor::parallel_if_large(routed, by_seat.size(), [&](size_t seat, int) {
+    std::vector<PackedEntries> parts = std::move(by_seat[seat]);
+    if (seat != team.seat() || returns_sent) outgoing[seat] = encode_parts(parts);
+    if (seat == team.seat()) mine = std::move(parts);
+  });
   std::map<NodeId, Bytes> sent;
   for (size_t seat = 0; returns_sent && seat < team.size(); ++seat) {
     if (!outgoing[seat].empty()) sent[team.members()[seat]] = outgoing[seat];

@@ -24,6 +24,14 @@ uint64_t reading_cost(const ledger::Stripe& stripe);
 ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber after,
                                bool is_load) LOCKED;
 
+// Extends a load's round, which ends at `through`, by further parts of what is admitted. Each is as
+// long as a round. Their bounds go to `cuts`. Needs the lock.
+void add_parts(const Attempt& attempt, std::vector<ledger::StripeNumber>& cuts,
+               ledger::StripeNumber& through) LOCKED;
+
+// While a load's step runs, the leader goes on admitting until more than so many entries wait.
+uint64_t admitted_ahead(uint64_t nonzeros, uint64_t version_entries);
+
 struct Delivery {
   std::vector<tensor::PackedEntries> entries;
   std::map<NodeId, Bytes> sent;  // If they were asked for: the parts, this member's own included.

@@ -9,8 +9,9 @@
 
 namespace tidecp::engine {
 
-// A node that does far more of the even work than others is taken for slow.
-enum class Work : uint8_t { kEven, kMostlyOnRoot };
+// A node that does far more of the even work than others is taken for slow. The work of a round is
+// even too, and takes the rounds' lane.
+enum class Work : uint8_t { kEven, kMostlyOnRoot, kOfRound };
 
 // The name of that source file, without its folder or its ending.
 constexpr std::string_view file_stem(std::source_location where) {
@@ -25,7 +26,7 @@ template <class Result>
 class Job {
  public:
   // `body` runs without the lock. It must own all that it uses, apart from its arguments.
-  using Body = std::function<Result(const Attempt&, Team&)>;
+  using Body = std::function<Result(const Attempt&, net::PeerTeam&)>;
 
   // Every worker starts the same jobs, with the same numbers. The timeline names a job after the
   // file that starts it.
@@ -38,7 +39,8 @@ class Job {
       Env& env = attempt.env();
       const Time started_at = env.now();
       const auto team =
-          attempt.site.teams.join(attempt.number, number, *attempt.workers, Lane::kBulk);
+          attempt.site.teams.join(attempt.number, number, *attempt.workers,
+                                  work == Work::kOfRound ? Lane::kRound : Lane::kBulk);
       if (work == Work::kMostlyOnRoot && team->is_root()) team->count_work_apart();
       if (priority == Priority::kBackground) team->allow_throttling();
       try {

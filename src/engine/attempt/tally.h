@@ -22,4 +22,10 @@ struct Tally {
   Duration waking{};              // See net::Mailbox::take_waking().
 };
 
+inline double stored_cells(std::span<const Tally> tallies) {
+  double cells = 0;
+  for (const Tally& tally : tallies) cells += tally.load.stored;
+  return cells;
+}
+
 }  // namespace tidecp::engine

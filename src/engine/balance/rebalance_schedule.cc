@@ -1,5 +1,6 @@
 #include "engine/balance/rebalance_schedule.h"
 
+#include "engine/attempt/delivery.h"
 #include "engine/balance/forecast.h"
 #include "partition/spread.h"
 
@@ -130,6 +131,8 @@ partition::Edits RebalanceSchedule::spread_for(const Share& share, ledger::Strip
   }
   if (tallies.empty() && share.model.summary.nonzeros > 0) return {};
   const Time began = attempt_.env().now();
+  // All workers wait for this, so the first part of a load's round stands for the others.
+  through = std::min(through, round_end(attempt_, share.through, /*is_load=*/false));
   const partition::Forecast coming = forecast(attempt_, share, through, tallies);
   if (is_wide_load_) note_spread(attempt_.env().now() - began);
   return partition::spread(*share.placement, coming, filled_hosts(tallies), strategy, weights());

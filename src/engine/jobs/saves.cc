@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/ledger/safety.h"
+#include "engine/attempt/delivery.h"
 #include "engine/save/checkpoint_schedule.h"
 #include "engine/save/deferral.h"
 
@@ -101,10 +102,10 @@ void Saves::plan_with_round(Plan& plan) {
 }
 
 bool Saves::is_log_too_long(const Plan& plan) const {
-  double nonzeros = 0;
-  for (const Tally& tally : plan.tallies) nonzeros += tally.load.stored;
-  return log_outruns_checkpoints(plan.state(), load_growth_ * nonzeros,
-                                 plan.attempt.version_entries());
+  const double nonzeros = stored_cells(plan.tallies);
+  const uint64_t admission = plan.attempt.version_entries();
+  return log_outruns_checkpoints(plan.state(), load_growth_ * nonzeros, admission,
+                                 admitted_ahead(nonzeros, admission));
 }
 
 // A feed with short pauses must not keep a large tensor saving.
@@ -115,6 +116,8 @@ bool Saves::is_quiet(const Plan& plan) const {
 }
 
 bool Saves::before_round(const Step& step) {
+  // A load leaves a slow machine no idle time, and soon waits for the save that frees its log.
+  priority_ = step.round == RoundKind::kCellsOnly ? Priority::kNormal : Priority::kBackground;
   if (command_.swap == Action::kFinish) return finish_swap();
   if (command_.swap == Action::kStart) {
     swaps_left_ = kMostSwaps;
@@ -122,13 +125,15 @@ bool Saves::before_round(const Step& step) {
   }
   if (!command_.start) return false;
   worker_.share.store.note_saved(worker_.share.through);
-  worker_.start(job_,
-                [share = worker_.share, version = step.version - 1, scope = *command_.start,
-                 is_ahead = worker_.gate_closed()](const Attempt& attempt, Team& team) mutable {
-                  if (is_ahead && share.model.summary.accounts.trusted())
-                    share.model = cp::distrust(std::move(share.model));
-                  return save(attempt, team, std::move(share), version, scope);
-                });
+  worker_.start(
+      job_,
+      [share = worker_.share, version = step.version - 1, scope = *command_.start,
+       is_ahead = worker_.gate_closed()](const Attempt& attempt, Team& team) mutable {
+        if (is_ahead && share.model.summary.accounts.trusted())
+          share.model = cp::distrust(std::move(share.model));
+        return save(attempt, team, std::move(share), version, scope);
+      },
+      priority_);
   return false;
 }
 
@@ -140,15 +145,19 @@ void Saves::start_swap() {
   worker_.env().locked([this]() LOCKED { has_saved_ = false; });
   --swaps_left_;
   swap_window_ = worker_.share.window();
-  worker_.start(swap_, [share = worker_.share](const Attempt& attempt, Team& team) mutable {
-    share.model = {};  // The rounds soon replace it.
-    double news = swap_in_files(attempt, share) ? 1 : 0;
-    if (news > 0)
-      attempt.site.files.copy(share.store.tiles(), [&]() LOCKED { attempt.insist_on_current(); });
-    team.sum({&news, 1});
-    team.gather(true);  // So that the root is the last to be done.
-    return Swapped{std::move(share.store), news > 0};
-  });
+  worker_.start(
+      swap_,
+      [share = worker_.share](const Attempt& attempt, Team& team) mutable {
+        share.model = {};  // The rounds soon replace it.
+        double news = swap_in_files(attempt, share) ? 1 : 0;
+        if (news > 0)
+          attempt.site.files.copy(share.store.tiles(),
+                                  [&]() LOCKED { attempt.insist_on_current(); });
+        team.sum({&news, 1});
+        team.gather(true);  // So that the root is the last to be done.
+        return Swapped{std::move(share.store), news > 0};
+      },
+      priority_);
 }
 
 // Returns whether any worker swapped anything. That takes a new version, since the snapshot of the

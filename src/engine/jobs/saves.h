@@ -46,6 +46,7 @@ class Saves : public CommandedJob<SaveCommand> {
   bool finish_swap();
 
   WorkerState& worker_;
+  Priority priority_ = Priority::kBackground;  // Of the jobs that this step starts.
   std::optional<Job<SaveOutcome>> job_;
   bool has_saved_ = false;       // A save has ended, and the swap of its files has not begun.
   bool has_seen_files_ = false;  // Some worker may use one.

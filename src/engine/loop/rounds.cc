@@ -4,7 +4,6 @@
 
 #include "cp/gate.h"
 #include "cp/update/waiting.h"
-#include "engine/attempt/delivery.h"
 #include "engine/loop/publishing.h"
 #include "engine/save/deferral.h"
 
@@ -230,33 +229,15 @@ void Rounds::note_share() {
 
 // A round: entries go to their tiles and become changes, and the changes update the model.
 size_t Rounds::absorb(const Step& step, Tally& tally) {
+  Deliveries deliveries(worker_, step);
   phase_->go_on_to("deliver");
-  RoundStripes stripes = locked(env_, [&]() LOCKED {
-    return fetch_own_stripes(attempt_, team_, share_.through, step.through);
-  });
-  for (const Fetched& fetched : stripes.own) tally.routed += fetched.stripe->entries;
-  const Time began = env_.now();
-  const Duration waited_before = waited();
-  // No recovery in a load is quick, and a load needs the disk.
-  std::vector<tensor::PackedEntries> entries =
-      deliver_round(attempt_, team_, std::exchange(stripes, {}), share_.placement,
-                    share_.window_start, /*is_logged=*/step.round != RoundKind::kCellsOnly);
-  tally.routing = env_.now() - began - (waited() - waited_before);
-
-  phase_->go_on_to("apply");
-  for (const tensor::PackedEntries& part : entries) {
-    tally.arrived += part.size();
-    tally.newest_time = std::max(tally.newest_time, part.times().bounds().second);
+  tensor::Cells changes = store(deliveries.take_next(), tally);
+  while (share_.through < step.through) {
+    phase_->go_on_to("merge");
+    share_.store.compact(kCompactionRatio * std::exchange(changes, {}).pieces());
+    phase_.emplace("deliver", attempt_.number, share_.through << 32);  // No step has that number.
+    changes = store(deliveries.take_next(), tally);
   }
-  const Time delivered_at = env_.now();
-  tensor::Cells changes = apply_entries(attempt_, entries, step.through, share_);
-  tally.applying = env_.now() - delivered_at;
-  for (JobKind* kind : kinds_) kind->note_entries(entries);
-  entries = {};
-  uncache_stripes(attempt_, share_.through, step.through, step.round == RoundKind::kCellsOnly);
-  share_.through = step.through;
-  for (JobKind* kind : kinds_) kind->note_changes(changes);
-  imprint_.note(changes);
   phase_->go_on_to("model");
   update_model(step, changes, tally);
   env_.locked([&]() LOCKED {
@@ -265,6 +246,25 @@ size_t Rounds::absorb(const Step& step, Tally& tally) {
     progress_.entries_routed += tally.routed;
   });
   return changes.pieces();
+}
+
+tensor::Cells Rounds::store(Deliveries::Part part, Tally& tally) {
+  phase_->go_on_to("apply");
+  tally.routed += part.routed;
+  tally.routing += part.routing;
+  for (const tensor::PackedEntries& entries : part.entries) {
+    tally.arrived += entries.size();
+    tally.newest_time = std::max(tally.newest_time, entries.times().bounds().second);
+  }
+  const Time began = env_.now();
+  tensor::Cells changes = apply_entries(attempt_, part.entries, part.through, share_);
+  tally.applying += env_.now() - began;
+  for (JobKind* kind : kinds_) kind->note_entries(part.entries);
+  part.entries = {};
+  share_.through = part.through;
+  for (JobKind* kind : kinds_) kind->note_changes(changes);
+  imprint_.note(changes);
+  return changes;
 }
 
 // All of the share but its model must be that of the new version already.

@@ -7,6 +7,7 @@
 #include "engine/jobs/survey_jobs.h"
 #include "engine/jobs/verifications.h"
 #include "engine/jobs/window_moves.h"
+#include "engine/loop/deliveries.h"
 #include "engine/loop/hub_choice.h"
 #include "engine/loop/staging.h"
 #include "engine/model/dead_labels.h"
@@ -48,6 +49,7 @@ class Rounds {
   bool ask_kinds(bool (JobKind::*part)(const Step&), const Step& step);
   void note_share();
   size_t absorb(const Step& step, Tally& tally);
+  tensor::Cells store(Deliveries::Part part, Tally& tally);
   void update_model(const Step& step, const tensor::Cells& changes, const Tally& tally);
   std::vector<Tally> gather(Tally tally);
 

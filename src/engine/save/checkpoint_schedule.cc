@@ -246,15 +246,15 @@ double await_checkpoint_wave(const Attempt& attempt) {
       kPolicy.wave_bytes_per_entry * state.backlog.pending_entries / attempt.workers->size());
 }
 
-bool log_outruns_checkpoints(const ledger::State& state, double nonzeros,
-                             uint64_t version_entries) {
+bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64_t version_entries,
+                             uint64_t ahead) {
   if (state.latest() == nullptr || 2 * state.backlog.pending_entries < version_entries)
     return false;
   const ledger::Catalog& catalog = state.catalog;
   // After a failure versions come first.
   if (state.catalog.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
   const double logged = catalog.stripe_bytes;
-  const double to_come = kPolicy.admissions_to_come * version_entries * logged /
+  const double to_come = (kPolicy.admissions_to_come * version_entries + ahead) * logged /
                          catalog.entries(catalog.saved_through, catalog.last());
   const std::optional<double> room = log_room_bytes(state, nonzeros);
   return logged > kPolicy.least_bounded_log_per_worker * state.work.workers->size() && room &&

@@ -53,7 +53,8 @@ SaveScope scope_of_save(const Attempt& attempt, const SaveOccasion& occasion);
 double await_checkpoint_wave(const Attempt& attempt);
 
 // Whether a backlog has made the log so long that disks for so many `nonzeros` need a checkpoint
-// before more batches.
-bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64_t version_entries);
+// before more batches. A load may have `ahead` more entries admitted than another backlog.
+bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64_t version_entries,
+                             uint64_t ahead = 0);
 
 }  // namespace tidecp::engine

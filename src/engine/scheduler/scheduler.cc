@@ -87,8 +87,11 @@ void Scheduler::observe(const Plan& plan) {
 void Scheduler::plan_step(Plan& plan, Step& step) {
   const Precedence& rules = plan.rules;
   for (JobKind* kind : kinds_) kind->plan(plan);
-  if (rules.may_round())
-    step.through = plan.through = round_end(attempt_, plan.through, pace_.puts_off_model());
+  if (rules.may_round()) {
+    step.through = round_end(attempt_, plan.through, pace_.puts_off_model());
+    if (rules.is_load()) add_parts(attempt_, step.cuts, step.through);
+    plan.through = step.through;
+  }
   for (JobKind* kind : kinds_) kind->plan_with_round(plan);
 
   const bool is_cells_only =
@@ -148,6 +151,8 @@ void Scheduler::invite(const Step& step, std::optional<Pace::Invitation> invitat
   if (invitation) {
     request.after = step.through;
     request.least_entries = {invitation->least_entries};
+    if (step.round == RoundKind::kCellsOnly)
+      request.most_ahead = {admitted_ahead(stored_cells(tallies_), attempt_.version_entries())};
     if (invitation->longest_wait) request.pause_seconds = {to_seconds(*invitation->longest_wait)};
   }
   attempt_.site.rpc.send(*leader, request);

@@ -17,6 +17,7 @@ struct Step {
   Version version = 0;               // The one being computed.
   ledger::StripeNumber through = 0;  // Run a round on the stripes up to this one.
   RoundKind round = RoundKind::kUsual;
+  std::vector<ledger::StripeNumber> cuts;  // A round of cells only may have parts, which end here.
   std::vector<Bytes> commands;  // One for each kind of job, and empty if it has nothing to do.
   bool publishes = false;  // Stage the shares afterwards, if they are new and the gate is open.
   PaceMemory pace;
