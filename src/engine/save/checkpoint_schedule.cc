@@ -46,12 +46,12 @@ double most_log_bytes(const Attempt& attempt, const SaveOccasion& occasion = {})
 
   const double nonzeros = occasion.store != nullptr ? occasion.store->nonzeros() * nodes : 0;
   const std::optional<double> room =
-      log_room_bytes(state, occasion.load_growth.value_or(1) * nonzeros);
-  double most = usual_log_bytes(state.catalog, nodes) *
-                (stage == BinStage::kClosing ? kPolicy.closing_log_factor : 1);
+      log_room_bytes(state, occasion.load_growth.value_or(1) * nonzeros, occasion.is_cells_only);
+  const double stretch = stage == BinStage::kClosing ? kPolicy.closing_log_factor : 1;
+  double most = stretch * usual_log_bytes(state.catalog, nodes);
   // No recovery in a load is quick, and each save would write much of the open bin again.
   if (occasion.load_growth) {
-    most = room ? kPolicy.load_room_share * *room
+    most = room ? stretch * kPolicy.load_room_share * *room
                 : std::max(kPolicy.least_logs_in_load * least,
                            kPolicy.log_share * state.catalog.checkpoint_bytes());
   } else if (room) {
@@ -152,18 +152,18 @@ BinStage bin_stage(const tensor::CellStore& store, Key open, double least_cells)
                                                                     : BinStage::kFilling;
 }
 
-std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros) {
+std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros, bool is_cells_only) {
   const ledger::Catalog& catalog = state.catalog;
   const double saved = disk_bytes_of_checkpoints(state);
   const double room = kPolicy.most_bytes_per_nonzero * nonzeros - saved;
   const double least_room = kPolicy.least_log_room_share * saved;
   if (catalog.stripes.empty() || room < -least_room) return std::nullopt;
 
-  // A byte of the log is coded, and a cluster keeps it once more as it was delivered. Its cells are
+  // A byte of the log is coded, and a cluster may keep it once more as it was delivered. Its cells are
   // then sealed before it is freed, which takes about as much as two thirds of a byte.
   const fragments::Receipt& newest = catalog.stripes.back().receipt;
-  const double copies =
-      1.0 * newest.holders.size() / newest.k + (newest.holders.size() > 1) + 2.0 / 3;
+  const bool keeps_deliveries = newest.holders.size() > 1 && !is_cells_only;
+  const double copies = 1.0 * newest.holders.size() / newest.k + keeps_deliveries + 2.0 / 3;
   return std::max(room, least_room) / copies;
 }
 
@@ -247,16 +247,16 @@ double await_checkpoint_wave(const Attempt& attempt) {
 }
 
 bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64_t version_entries,
-                             uint64_t ahead) {
+                             std::optional<uint64_t> ahead) {
   if (state.latest() == nullptr || 2 * state.backlog.pending_entries < version_entries)
     return false;
   const ledger::Catalog& catalog = state.catalog;
   // After a failure versions come first.
   if (state.catalog.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
   const double logged = catalog.stripe_bytes;
-  const double to_come = (kPolicy.admissions_to_come * version_entries + ahead) * logged /
+  const double to_come = (kPolicy.admissions_to_come * version_entries + ahead.value_or(0)) * logged /
                          catalog.entries(catalog.saved_through, catalog.last());
-  const std::optional<double> room = log_room_bytes(state, nonzeros);
+  const std::optional<double> room = log_room_bytes(state, nonzeros, ahead.has_value());
   return logged > kPolicy.least_bounded_log_per_worker * state.work.workers->size() && room &&
          logged + to_come > *room;
 }

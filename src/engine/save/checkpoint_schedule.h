@@ -24,6 +24,7 @@ struct SaveOccasion {
   Duration since_save{};                     // Or since the attempt began.
   const tensor::CellStore* store = nullptr;  // The root's cells, which stand for those of all.
   bool is_filling_a_host = false;
+  bool is_cells_only = false;  // The rounds are, and so the disks keep no deliveries.
 };
 
 // Only a bin from `open` on can count as closed, and only if it has `least_cells`.
@@ -31,7 +32,7 @@ BinStage bin_stage(const tensor::CellStore& store, Key open, double least_cells)
 
 // How long the log may grow before the disks hold too much for so many `nonzeros`. There is no
 // bound if the checkpoints alone take more than that, as those of fractional counts do.
-std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros);
+std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros, bool is_cells_only = false);
 
 // How long the log of a stream may grow.
 double usual_log_bytes(const ledger::Catalog& catalog, size_t workers);
@@ -53,8 +54,8 @@ SaveScope scope_of_save(const Attempt& attempt, const SaveOccasion& occasion);
 double await_checkpoint_wave(const Attempt& attempt);
 
 // Whether a backlog has made the log so long that disks for so many `nonzeros` need a checkpoint
-// before more batches. A load may have `ahead` more entries admitted than another backlog.
+// before more batches. While rounds are of cells only, they have so many entries admitted `ahead`.
 bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64_t version_entries,
-                             uint64_t ahead = 0);
+                             std::optional<uint64_t> ahead = {});
 
 }  // namespace tidecp::engine

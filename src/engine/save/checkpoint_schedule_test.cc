@@ -41,6 +41,17 @@ TEST(CheckpointSchedule, ABacklogYieldsBeforeTheDisksHoldSixteenBytesANonzero) {
   }
 }
 
+// A stripe of 150 MB takes 400 on the disks with the file that is sealed from it, where 3,500 are
+// left. Three more are to come.
+TEST(CheckpointSchedule, ALoadCountsWhatIsAdmittedAheadAndNoDeliveries) {
+  const auto outruns_with = [](int stripes, uint64_t ahead) {
+    return log_outruns_checkpoints(loaded(32, stripes), 1000.0 * kMillion, 10 * kMillion, ahead);
+  };
+  EXPECT_FALSE(outruns_with(5, 0));
+  EXPECT_TRUE(outruns_with(6, 0));
+  EXPECT_TRUE(outruns_with(5, 10 * kMillion));
+}
+
 TEST(CheckpointSchedule, TheLogKeepsSomeRoomAndYieldsToNoBoundThatIsOutOfReach) {
   const ledger::State state = loaded(10, 1);
   EXPECT_GT(log_room_bytes(state, 12e9 / 15.5), 0.3e9);
