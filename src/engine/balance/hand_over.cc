@@ -1,5 +1,8 @@
 #include "engine/balance/hand_over.h"
 
+#include <ranges>
+
+#include "base/parallel.h"
 #include "base/ranges.h"
 #include "engine/attempt/delivery.h"
 #include "factors/redeal.h"
@@ -47,16 +50,23 @@ std::vector<Range> HandOver::changed_ranges(const Placement& planned) const {
 // Round by round, so that the tiles' arriving loads decay as the others' did.
 void HandOver::catch_up(Team& team, std::span<const Range> ranges, Share& planned) const {
   const auto seat_at = owners_within(ranges, *planned.placement, team);
-  std::vector<Bytes> outgoing(team.size());
+  std::vector<std::pair<size_t, const PackedEntries*>> all;
   for (size_t round = 0; round < missed_.size(); ++round) {
-    for (const PackedEntries& entries : missed_[round]) {
-      const std::vector<PackedEntries> parts =
-          entries.scatter(team.size(), planned.store.atom(), seat_at);
-      for (size_t seat = 0; seat < team.size(); ++seat) {
-        if (!parts[seat].empty()) outgoing[seat] += wire::encode(round) + wire::encode(parts[seat]);
-      }
-    }
+    for (const PackedEntries& entries : missed_[round]) all.emplace_back(round, &entries);
   }
+  std::vector<std::vector<std::pair<size_t, Bytes>>> dealt(all.size());
+  parallel_for(all.size(), [&](size_t i, int /*slot*/) {
+    const auto [round, entries] = all[i];
+    const std::vector<PackedEntries> parts =
+        entries->scatter(team.size(), planned.store.atom(), seat_at);
+    for (size_t seat = 0; seat < team.size(); ++seat) {
+      if (!parts[seat].empty())
+        dealt[i].emplace_back(seat, wire::encode(round) + wire::encode(parts[seat]));
+    }
+  });
+  std::vector<Bytes> outgoing(team.size());
+  for (const auto& [seat, bytes] : dealt | std::views::join) outgoing[seat] += bytes;
+  dealt.clear();
   std::vector<std::vector<PackedEntries>> arrived(missed_.size());
   for (const Bytes& bytes : team.exchange(std::move(outgoing))) {
     for (wire::Reader reader(bytes); !reader.rest().empty();) {
