@@ -89,7 +89,7 @@ std::optional<SaveScope> Saves::take_start(const Plan& plan) {
                               plan.now() - saved_at_,
                               &plan.share.store,
                               plan.jobs.filling_host,
- plan.pace.puts_off_model()};
+                              plan.pace.puts_off_model()};
   if (!checkpoint_is_due(plan.attempt, occasion) || !ledger::Safety(plan.state()).may_save_window())
     return std::nullopt;
   const SaveScope scope = scope_of_save(plan.attempt, occasion);
@@ -105,7 +105,8 @@ void Saves::plan_with_round(Plan& plan) {
 bool Saves::is_log_too_long(const Plan& plan) const {
   const double nonzeros = stored_cells(plan.tallies);
   const uint64_t admission = plan.attempt.version_entries();
-  const auto ahead = plan.pace.puts_off_model() ? std::optional(admitted_ahead(nonzeros, admission)) : std::nullopt;
+  const auto ahead = plan.pace.puts_off_model() ? std::optional(admitted_ahead(nonzeros, admission))
+                                                : std::nullopt;
   return log_outruns_checkpoints(plan.state(), load_growth_ * nonzeros, admission, ahead);
 }
 

@@ -152,15 +152,16 @@ BinStage bin_stage(const tensor::CellStore& store, Key open, double least_cells)
                                                                     : BinStage::kFilling;
 }
 
-std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros, bool is_cells_only) {
+std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros,
+                                     bool is_cells_only) {
   const ledger::Catalog& catalog = state.catalog;
   const double saved = disk_bytes_of_checkpoints(state);
   const double room = kPolicy.most_bytes_per_nonzero * nonzeros - saved;
   const double least_room = kPolicy.least_log_room_share * saved;
   if (catalog.stripes.empty() || room < -least_room) return std::nullopt;
 
-  // A byte of the log is coded, and a cluster may keep it once more as it was delivered. Its cells are
-  // then sealed before it is freed, which takes about as much as two thirds of a byte.
+  // A byte of the log is coded, and a cluster may keep it once more as it was delivered. Its cells
+  // are then sealed before it is freed, which takes about as much as two thirds of a byte.
   const fragments::Receipt& newest = catalog.stripes.back().receipt;
   const bool keeps_deliveries = newest.holders.size() > 1 && !is_cells_only;
   const double copies = 1.0 * newest.holders.size() / newest.k + keeps_deliveries + 2.0 / 3;
@@ -254,8 +255,8 @@ bool log_outruns_checkpoints(const ledger::State& state, double nonzeros, uint64
   // After a failure versions come first.
   if (state.catalog.needs_repair || state.is_degraded() || is_wasteful(catalog)) return false;
   const double logged = catalog.stripe_bytes;
-  const double to_come = (kPolicy.admissions_to_come * version_entries + ahead.value_or(0)) * logged /
-                         catalog.entries(catalog.saved_through, catalog.last());
+  const double to_come = (kPolicy.admissions_to_come * version_entries + ahead.value_or(0)) *
+                         logged / catalog.entries(catalog.saved_through, catalog.last());
   const std::optional<double> room = log_room_bytes(state, nonzeros, ahead.has_value());
   return logged > kPolicy.least_bounded_log_per_worker * state.work.workers->size() && room &&
          logged + to_come > *room;

@@ -32,7 +32,8 @@ BinStage bin_stage(const tensor::CellStore& store, Key open, double least_cells)
 
 // How long the log may grow before the disks hold too much for so many `nonzeros`. There is no
 // bound if the checkpoints alone take more than that, as those of fractional counts do.
-std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros, bool is_cells_only = false);
+std::optional<double> log_room_bytes(const ledger::State& state, double nonzeros,
+                                     bool is_cells_only = false);
 
 // How long the log of a stream may grow.
 double usual_log_bytes(const ledger::Catalog& catalog, size_t workers);
