@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "base/timeline.h"
 #include "engine/attempt/cell_totals.h"
 #include "env/read_only_file.h"
 #include "sealed/verify.h"
@@ -93,6 +94,7 @@ std::optional<FileHold> write_files(const Attempt& attempt, Team& team, const Sh
   const Site& site = attempt.site;
   const auto insist = [&]() LOCKED { attempt.insist_on_current(); };
   std::shared_ptr<const FileCache::Draft> draft;
+  timeline::Phase phase("seal: write", attempt.number, checkpoint.through);
   const auto write = [&] {
     if (!has_cells(share.store, checkpoint.times)) return;
     try {
@@ -110,8 +112,10 @@ std::optional<FileHold> write_files(const Attempt& attempt, Team& team, const Sh
   std::optional<ledger::SealedFile> mine;
   FileHold hold;
   const auto code_and_check = [&] {
+    phase.go_on_to("seal: code");
     const objects::Files files = draft ? objects::Files{draft->file} : objects::Files();
     const std::vector<objects::Extent> extents = site.objects.write_together(team, files, insist);
+    phase.go_on_to("seal: check");
     if (!draft) return;
     // The coded copy is the one that counts, and the local one may have rotted on its way there.
     hold.coded = site.objects.open(extents.at(0));
