@@ -67,7 +67,7 @@ TEST(LightPatterns, AreMostlySeenByALook) {
   const Summary& summary = replay.summary();
   const double fineness =
       fineness_for(unflattened(summary.grams, 16), fit(summary), summary.energy);
-  CoreTensor core(team, 4, member.store.cells(), core_size(settings, fineness, 0, 0), 1);
+  CoreTensor core(team, 4, member.store.cells(), core_size(settings, fineness, 0), 1);
   const Look look = look_at(settings, core, member.model, {}, 1);
   EXPECT_GE(std::ranges::count_if(look.rivals.energies, [](double it) { return it > 40; }), 10);
 }

@@ -165,7 +165,9 @@ class Checker {
     const PerMode grams = unflattened(summary_.grams, summary_.ids.size());
     plan.fineness = fineness_for(grams, fit(summary_), summary_.energy);
     plan.size = plan.probe_size =
-        core_size(settings_, plan.fineness, summary_.energy, policy_.labels);
+        core_size(settings_, grams, fit(summary_), summary_.energy, policy_.labels);
+    plan.size.ample_grain = plan.probe_size.ample_grain =
+        0;  // No lift makes up for a check's noise.
     const double changed = summary_.accounts.now.changed - watch_.figures.looked.changed;
     const double share =
         std::min(std::max(plan.of_open_bins ? open_share : 0, changed / summary_.energy), 1.0);

@@ -20,10 +20,15 @@ constexpr double kMostMissed = 0.5;
 // No core is finer, which bounds the memory for a model of mere noise. Such a core is coarse.
 constexpr double kMostFineness = 64'000;
 
-// A core grows to avoid being coarse, which costs sweeps of all cells. It aims at this share of the
-// coarse grain, and pays only while the tensor is so many times larger.
-constexpr double kWantedGrain = 0.8;
-constexpr double kLeastShrinking = 10;
+// Near the coarse grain a core ranks patterns by chance, and sweeps of all cells must make up for
+// that. So it aims at this share of that grain, while the tensor is so many times larger.
+constexpr double kWantedGrain = 0.5;
+constexpr double kLeastShrinking = 100;
+
+// A core need show no pattern under this share of those that matter, or of a decisive one: an
+// inventory lists none. It keeps the second share of its usual size even so.
+constexpr double kAmpleGrain = 0.25;
+constexpr double kLeastShare = 0.3;
 
 // The team's cells from which the size of a large core is foreseen.
 constexpr double kForeseenFrom = 20'000;
@@ -118,15 +123,26 @@ double fineness_for(const PerMode& grams, double fit, double energy) {
   return bar > 0 ? energy / bar : HUGE_VAL;
 }
 
-CoreSize core_size(const Settings& settings, double fineness, double energy, double least_labels) {
+CoreSize core_size(const Settings& settings, double fineness, double least_labels) {
   const CorePolicy& policy = settings.search->core;
-  const double wanted_grain = kWantedGrain * energy / fineness / resolution(1);
   fineness = std::min(fineness, kMostFineness);
   const double finer = std::clamp(fineness / policy.usual_fineness, 1.0, policy.most_finer);
   const double fitting = std::max(settings.search_bytes / policy.bytes, policy.least_work);
   return {std::min(finer * policy.work, fitting), policy.work_of_a_label(settings.rank),
-          static_cast<size_t>(std::max(policy.labels_for_fineness * fineness, least_labels)),
-          std::min(policy.most_finer * policy.work, fitting), wanted_grain};
+          static_cast<size_t>(std::max(policy.labels_for_fineness * fineness, least_labels))};
+}
+
+CoreSize core_size(const Settings& settings, const PerMode& grams, double fit, double energy,
+                   double least_labels) {
+  const double fineness = fineness_for(grams, fit, energy);
+  CoreSize size = core_size(settings, fineness, least_labels);
+  size.most_work = core_size(settings, kMostFineness, 0).work;
+  const bool is_zero = hadamard(grams).trace() == 0;
+  size.wanted_grain = is_zero ? 0 : kWantedGrain * energy / fineness / resolution(1);
+  size.least_work = std::min(size.work, kLeastShare * settings.search->core.work);
+  size.ample_grain =
+      kAmpleGrain * std::min(energy / fineness, allowance(fit, energy)) / resolution(1);
+  return size;
 }
 
 CoreLabels CoreLabels::draw(Team& team, const tensor::Cells& all, const Slices& slices,
@@ -227,13 +243,16 @@ void CoreLabels::thin(Team& team, const tensor::Cells& cells, Key first_bin, dou
   std::erase_if(work, [](const auto& it) { return std::isnan(it.first); });
   std::ranges::sort(work);
   const auto rate_for = [&](double left) {
-    if (is_rough) left += kSpareErrors * (std::sqrt(left * step) + step);
+    if (is_rough && left > 0) left += kSpareErrors * (std::sqrt(left * step) + step);
     const auto first_out =
         std::ranges::find_if(work, [&](const auto& it) { return (left -= it.second) < 0; });
     return first_out == work.end() ? rate_ : std::min(rate_, first_out->first);
   };
-  const bool may_grow = rate_for(size.most_work) * size.wanted_grain >= 1;
-  rate_ = team.agree(std::max(rate_for(size.work), may_grow ? 1 / size.wanted_grain : 0));
+  const auto toward = [&](double grain, double least_work, double most_work) {
+    return std::min(std::max(1 / grain, rate_for(least_work)), rate_for(most_work));
+  };
+  rate_ = team.agree(std::max(toward(size.ample_grain, size.least_work, size.work),
+                              toward(size.wanted_grain, 0, size.most_work)));
   for (Mode& mode : modes_)
     absl::erase_if(mode.labels, [&](const auto& it) { return !(it.second.least_rate() < rate_); });
 }

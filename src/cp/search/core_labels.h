@@ -20,9 +20,12 @@ struct CoreSize {
   double work;  // In cells, with the rows of each label counted as `label_work` more.
   double label_work;
   size_t mode_labels;  // In any one mode.
-  // A core of a far larger tensor grows up to `most_work`, if it then has the `wanted_grain`.
+  // A core of a far larger tensor grows toward the `wanted_grain`, up to `most_work`.
   double most_work = 0;
   double wanted_grain = 0;
+  // One that would be finer than the `ample_grain` shrinks, down to `least_work`.
+  double least_work = 0;
+  double ample_grain = 0;
 
   double work_of(double cells, double labels) const { return cells + label_work * labels; }
 };
@@ -40,7 +43,11 @@ inline bool is_coarse(double grain, double fineness, double energy) {
 }
 
 // The size that shows those patterns, with at least `least_labels` in a mode, if the memory allows.
-CoreSize core_size(const Settings& settings, double fineness, double energy, double least_labels);
+CoreSize core_size(const Settings& settings, double fineness, double least_labels);
+
+// The same for a model, with room to follow the grain that it needs.
+CoreSize core_size(const Settings& settings, const PerMode& grams, double fit, double energy,
+                   double least_labels);
 
 // It is the same on every member. Every time bin of the slices is kept.
 class CoreLabels {

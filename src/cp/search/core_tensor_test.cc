@@ -100,16 +100,18 @@ TEST(CoreOfAHugeTensor, HasItsSizeForEverySeed) {
 }
 
 // With n hosts at each end, the grain is 1 / n of the energy.
-TEST(CoreOfAHugeTensor, GrowsOnlyIfThatGivesTheWantedGrain) {
+TEST(CoreOfAHugeTensor, FollowsTheGrainBetweenItsLeastAndItsMostWork) {
   const tensor::Cells cells = square(1500);
   SoloTeam team;
-  for (const auto [hosts, expected] : {std::pair(50, 100), {140, 140}, {300, 100}}) {
-    const CoreTensor core(team, 4, cells,
-                          {.work = 10'000,
-                           .mode_labels = 3000,
-                           .most_work = 30'000,
-                           .wanted_grain = cells.energy() / hosts},
-                          1);
+  for (const auto [hosts, expected] : {std::pair(10, 50), {70, 70}, {120, 120}, {300, 141}}) {
+    const double grain = cells.energy() / hosts;
+    const CoreSize size{.work = 10'000,
+                        .mode_labels = 3000,
+                        .most_work = 20'000,
+                        .wanted_grain = grain,
+                        .least_work = 2500,
+                        .ample_grain = grain};
+    const CoreTensor core(team, 4, cells, size, 1);
     EXPECT_NEAR(cells.energy() / core.grain() / expected, 1, 0.15) << hosts;
   }
 }

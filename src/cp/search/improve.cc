@@ -73,7 +73,8 @@ class Improver {
 
   // The usual core, or a larger one if light patterns matter to the fit.
   CoreSize core_size() const {
-    return cp::core_size(als_.settings(), fineness(), als_.energy(), policy_.labels_of_a_search);
+    return cp::core_size(als_.settings(), model_.grams, als_.fit(model_), als_.energy(),
+                         policy_.labels_of_a_search);
   }
 
   bool is_own_core() const {
@@ -154,7 +155,8 @@ class Improver {
       OpenContests contests = hold_open_contests(als_, model_, team_.agree(parties), ++seed_);
       note(std::move(contests), found, gained);
     }
-    follow_up(gained, uncollected);
+    // Chance explains what a conclusive lift has not collected, unless its sweeps still gain.
+    follow_up(gained, verdict.is_conclusive && gained < kIdleGain * allowance() ? 0 : uncollected);
     found.was_coarse = is_coarse(grain);
     return found;
   }
@@ -179,15 +181,17 @@ class Improver {
   Verdict search_core(const Lift& core, Factors& base, Effort effort, Factors& found) {
     const Als& als = core.als();
     for (int done = 0; done < policy_.base_sweeps; ++done) als.sweep(base);
-    Search search(als, base, seed_, core.weights());
+    // A coarse core's lighter finds are mostly chance, and open contests will look for the real
+    // ones.
+    const bool is_blind = !is_zero(model_) && is_coarse(core.grain());
+    Search search(als, base, seed_, core.weights(), is_blind ? core.grain() : 0);
     const double least = std::min(policy_.worth_lifting * search.allowance(),
                                   (kClearLead - 1) * search.weakest() + core.grain());
     Verdict verdict{.searched = run_plan(search, effort, seed_, [this] { show_life(); }),
                     .left_out = left_out(search)};
     verdict.lead = als.cost(base) - als.cost(search.best());
     verdict.is_worth_lifting = verdict.searched.is_preferred || verdict.lead > least;
-    if (verdict.is_worth_lifting && !verdict.searched.is_preferred)
-      add_reserves(core, base, search, verdict);
+    if (verdict.lead > least) add_reserves(core, base, search, verdict);
     found = std::move(search.best());
     return verdict;
   }
@@ -199,7 +203,7 @@ class Improver {
     const double matters =
         als_.energy() / fineness_for(best.grams, core.als().fit(best), als_.energy());
     if (resolution(core.grain()) > matters ||
-        search.sampling_error() < policy_.worth_lifting * search.allowance())
+        search.sampling_error(matters) < kClearWin * search.allowance())
       return;
     auto [wide, is_complete] =
         search.with_reserves(base, matters / 4, affordable_scouts(als_, model_));

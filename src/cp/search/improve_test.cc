@@ -103,6 +103,20 @@ TEST(Improve, AllCellsRankThePatternsOfANoisyCoreInOneLift) {
   EXPECT_LE(lifts, 6 * 3);  // A core with reserves logs both lines.
 }
 
+// The holes of the service and the core's weights make many light patterns that are mere chance.
+TEST(Improve, ACoarseCoreListsNoPatternUnderItsGrain) {
+  tensor::Entries flows(4);
+  for (uint64_t i = 0; i < 300'000; ++i) {
+    if (mix(i) % 4 > 0) flows.append({key(i % 80), key(i / 80 % 40), key(0), key(i / 3200)}, 1);
+  }
+  Alone it(flows, tensor::Values::kBinary, {.rank = 8, .search_bytes = 1e3});
+  improve(it.als, it.model, {.growth = 1}, 1);
+  const auto listed =
+      logged("an inventory has ", [&] { improve(it.als, it.model, {.growth = 1}, 2); });
+  ASSERT_FALSE(listed.empty());
+  for (const std::string& patterns : listed) EXPECT_EQ(std::stoi(patterns), 0);
+}
+
 TEST(Improve, FewerScoutsGoOutTogetherIfTheirRowsDoNotFitTheMemory) {
   const SearchPolicy search{.core = {.work = 1000, .most_finer = 1}};
   for (const auto [bytes, fewest, most] : {std::tuple(1e9, 17, 32), {1e3, 1, 16}}) {

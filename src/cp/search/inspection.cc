@@ -35,7 +35,7 @@ class Inspection {
   // One broad, thin pattern can draw most of the usual seeds. The fine ones pass it by.
   Suspects scout(size_t count, double sampled_cells, bool with_fine_seeds, bool may_list) {
     const Party party(count);
-    const tensor::Cells sample = seed_sample(layout_, sampled_cells, seed_);
+    const tensor::Cells sample = seed_sample(layout_.cells(), sampled_cells, seed_);
     std::vector<Seed> seeds = draw_seeds(residual_, sample, party.seeds, seed_);
     if (with_fine_seeds ||
         fineness_for(grams_, fit(summary_), summary_.energy) > policy_.core.usual_fineness) {

@@ -63,12 +63,12 @@ class Inventory {
       : model_(model),
         residual_(residual),
         seed_(mix(seed)),
-        sample_(seed_sample(layout_, kListedCells, seed_)),
+        sample_(seed_sample(layout_.cells(), kListedCells, seed_)),
         sketches_(sketched(residual.explained)),
         worth_(price_of_each(model.grams)) {
     for (Small& sketch : sketches_) sketch.conservativeResize(Eigen::NoChange, rank_);
     if (least_ * kListedCells < kFewCells * model.energy)
-      fibers_ = long_fibers(residual, sample_, seed_);
+      fibers_ = long_fibers(residual, layout_.cells(), sample_, seed_);
   }
 
   // Sends a party to cells that no earlier one has covered. Returns whether it added a pattern.

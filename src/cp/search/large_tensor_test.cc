@@ -45,7 +45,7 @@ TEST(Core, IsSmallAndKeepsEachPatternsEnergy) {
   SoloTeam team;
   const Settings settings{.rank = 2};
   const Summary& summary = replay.summary();
-  const CoreTensor core(team, 4, replay.members()[0].store.cells(), core_size(settings, 1, 0, 5000),
+  const CoreTensor core(team, 4, replay.members()[0].store.cells(), core_size(settings, 1, 5000),
                         5);
   const SoloAls als(settings, core.cells(), summary.energy, summary.nonzeros, core.values());
   EXPECT_LT(als.layout().cells().pieces(), summary.nonzeros / 5);
@@ -76,7 +76,7 @@ TEST(Core, KeepsALabelThatBecameHeavyLittleByLittle) {
   SoloTeam team;
   const Replay::Member& member = replay.members()[0];
   const auto weight_by = [&](const Slices& slices) {
-    const CoreTensor core(team, 4, member.store.cells(), core_size({.rank = 2}, 1, 0, 500), 1,
+    const CoreTensor core(team, 4, member.store.cells(), core_size({.rank = 2}, 1, 500), 1,
                           &slices);
     return core.labels().weight(0, key(3'000'000));
   };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cp/gate.h"
+#include "cp/search/core_labels.h"
 #include "cp/search/fold.h"
 #include "cp/search/negative.h"
 #include "cp/search/prune.h"
@@ -14,6 +15,11 @@
 
 namespace tidecp::cp {
 namespace {
+
+// To sift a cell for long fibers costs more than to sweep it. So a member with far more sifts only
+// a sample of so many, in which a pattern that matters has at least the second number.
+constexpr double kLeastSifted = 4e6;
+constexpr double kCellsOfAPattern = 500;
 
 // What the root makes of a widened model.
 struct Pruning {
@@ -40,6 +46,12 @@ class Contests {
       : als_(als), model_(model), seed_(mix(seed)) {}
 
   OpenContests run(int idle_parties) {
+    const double wanted =
+        std::max(kLeastSifted,
+                 kCellsOfAPattern * fineness_for(model_.grams, als_.fit(model_), als_.energy()));
+    sifted_ = layout_.cells();
+    if (sifted_.pieces() > 2 * wanted)
+      sifted_ = seed_sample(sifted_, wanted, ++seed_ + mix(team_.seat()));
     // Narrow parties make up for their width by their number.
     for (size_t idle = 0; idle < idle_parties * full_party_;) {
       const size_t scouts = team_.agree(affordable_scouts(als_, model_));
@@ -92,10 +104,11 @@ class Contests {
   std::vector<Seed> draw(size_t count) {
     const Weights none;
     const Residual residual{layout_, model_.rows, none};
-    const tensor::Cells sample = seed_sample(layout_, kSampleCells, ++seed_ + mix(team_.seat()));
+    const tensor::Cells sample = seed_sample(sifted_, kSampleCells, ++seed_ + mix(team_.seat()));
     std::vector<Seed> seeds = draw_seeds(residual, sample, count / 2, seed_, tried_);
     tried_.insert(tried_.end(), seeds.begin(), seeds.end());
-    for (const Seed& seed : draw_fine_seeds(residual, sample, count - seeds.size(), seed_)) {
+    const tensor::Cells fibers = long_fibers(residual, sifted_, sample, seed_);
+    for (const Seed& seed : draw_on_fibers(residual, fibers, count - seeds.size(), seed_)) {
       if (std::ranges::count(seeds, seed) == 0) seeds.push_back(seed);
     }
     return seeds;
@@ -198,6 +211,7 @@ class Contests {
   const CorePolicy& policy_ = als_.settings().search->core;
   const size_t rank_ = model_.width();
   const size_t full_party_ = team_.agree(search_scouts(rank_, als_.values()));
+  tensor::Cells sifted_;  // This member's cells in which seeds are sought.
   std::vector<Seed> tried_;
   OpenContests result_;
 };

@@ -103,7 +103,7 @@ void start_scouts(std::span<const Key> keys, std::span<const Seed> seeds, int mo
 
 Scouts send_scouts(const Residual& residual, std::span<const Seed> seeds, double mean_energy,
                    size_t broad) {
-  const auto& [layout, explained, weights] = residual;
+  const auto& [layout, explained, weights, least_find] = residual;
   if (seeds.empty()) return {};
   broad = std::min(broad, seeds.size());
   const int modes = layout.modes();
@@ -138,7 +138,7 @@ Scouts send_scouts(const Residual& residual, std::span<const Seed> seeds, double
     shared[mode] = tensor::cross(explained.own[mode], own);
   }
   if (!weights.empty()) discount_luck(weights, scouts);
-  scouts.finds = distinct(scouts.grams, 1e-6 * unit, broad);
+  scouts.finds = distinct(scouts.grams, std::max(1e-6 * unit, least_find), broad);
   return scouts;
 }
 

@@ -64,12 +64,13 @@ Shards times(const Shards& rows, const PerMode& mix) {
   return product;
 }
 
-Search::Search(const Als& als, Factors start, uint64_t seed, Weights weights)
+Search::Search(const Als& als, Factors start, uint64_t seed, Weights weights, double least_find)
     : als_(als),
       best_(std::move(start)),
       seed_(mix(seed)),
       weights_(std::move(weights)),
-      sample_(seed_sample(als.layout(), kSampleCells, seed)) {}
+      least_find_(least_find),
+      sample_(seed_sample(als.layout().cells(), kSampleCells, seed)) {}
 
 Search Search::fork(uint64_t seed) const {
   Search other = *this;
@@ -158,16 +159,15 @@ double Search::grow(int most_idle) {
 }
 
 // Raking (core_tensor.cc) takes out the error of one mode, so the second largest remains.
-double Search::sampling_error() const {
+double Search::sampling_error(double bar) const {
   if (weights_.empty()) return 0;
   Small variances = sampling_variances(weights_, best_.rows, best_.grams);
   const std::vector<double> worth = loss_of_each(best_.grams);
-  const double weakest = std::ranges::min(worth);
   double total = 0;
   for (size_t r = 0; r < worth.size(); ++r) {
     auto by_mode = variances.row(r);
     std::sort(by_mode.begin(), by_mode.end(), std::greater());
-    total += std::max(worth[r] * std::sqrt(by_mode[1]) - (worth[r] - weakest), 0.0);
+    total += std::max(worth[r] * std::sqrt(by_mode[1]) - std::max(worth[r] - bar, 0.0), 0.0);
   }
   return total;
 }
@@ -316,7 +316,7 @@ Shards Search::without(std::span<const size_t> components) const {
 Factors Search::regrown(Shards rows) {
   Factors start = als_.factors(std::move(rows));
   als_.sweep(start);
-  Search other(als_, std::move(start), ++seed_, weights_);
+  Search other(als_, std::move(start), ++seed_, weights_, least_find_);
   other.grow(1);
   als_.accelerate(other.best_, kSomeSweeps, kTolerance);
   return std::move(other.best_);
@@ -324,7 +324,7 @@ Factors Search::regrown(Shards rows) {
 
 // A model that holds a ride first gives it up, since no scout leads out of one.
 double Search::try_ride() {
-  Search rider(als_, best_, ++seed_, weights_);
+  Search rider(als_, best_, ++seed_, weights_, least_find_);
   if (holds_a_ride(best_.grams)) rider.best_ = regrown(times(best_.rows, untangle(best_.grams)));
   if (const std::optional<Ride> ride = ride_on(rider.best_.grams, ++seed_)) {
     Shards rows = rider.best_.rows;

@@ -40,13 +40,13 @@ Shards times(const Shards& rows, const PerMode& mix);  // Each mode's by its mat
 class Search {
  public:
   // Borrows `als`, whose team is of one. `start` has a row for every label, and is swept or zero.
-  // `weights` are those of a core.
-  Search(const Als& als, Factors start, uint64_t seed, Weights weights = {});
+  // `weights` are those of a core. The last two are as in Residual.
+  Search(const Als& als, Factors start, uint64_t seed, Weights weights = {}, double least_find = 0);
 
   Search fork(uint64_t seed) const;  // A copy that draws other numbers.
 
   const Als& als() const { return als_; }
-  Residual residual() const { return {als_.layout(), best_.rows, weights_}; }
+  Residual residual() const { return {als_.layout(), best_.rows, weights_, least_find_}; }
   Factors& best() { return best_; }
   double weakest() const;    // What the best model would lose with one component less.
   double allowance() const;  // The gate's, for that model.
@@ -82,8 +82,8 @@ class Search {
   bool unfold();
   bool try_faint();
 
-  // How much energy the chance of the core may have put on the wrong side of the weakest component.
-  double sampling_error() const;
+  // How much energy the chance of the core may have added to components that belong under the bar.
+  double sampling_error(double bar) const;
 
   // The best model and, in up to `most` further columns, its *reserves*: the components of `base`
   // that it has dropped, and other patterns that it leaves out, if they have `least` energy.
@@ -117,6 +117,7 @@ class Search {
   Factors best_;
   uint64_t seed_;
   Weights weights_;
+  double least_find_;
   tensor::Cells sample_;
   std::vector<Seed> tried_;
   std::vector<double> finds_;

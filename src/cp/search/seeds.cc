@@ -157,9 +157,8 @@ class FiberSums {
 // The cells on whose fibers most is missed, by their sum or, as in a small block, their product. A
 // sample cuts fibers short, until those of a light pattern look like chance, so these are summed
 // over all cells. `usual` are the missed cells of a sample.
-tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
+tensor::Cells on_long_fibers(const Residual& residual, const tensor::Cells& all,
                              const MissedCells& usual, uint64_t seed) {
-  const tensor::Cells& all = layout.cells();
   double mean = 0;
   for (const Missed& cell : usual) mean += cell.unknown / usual.size();
   if (!(mean > 0) || all.pieces() <= kSiftedCells) return all.sample(mean > 0 ? 1 : 0, seed);
@@ -167,7 +166,8 @@ tensor::Cells on_long_fibers(const Layout& layout, const Shards& explained,
   const int modes = all.modes();
   FiberSums sums(all, seed);
   const double per_energy = kUsualCount / mean;
-  tensor::predict(all, layout.for_cells(explained), [&](const auto& block, auto predicted, int) {
+  const tensor::Factors model = residual.layout.for_cells(residual.explained);
+  tensor::predict(all, model, [&](const auto& block, auto predicted, int) {
     FiberSums::OfBlock places;
     sums.fetch(block, places);
     for (size_t i = 0; i < block.size; ++i) {
@@ -463,9 +463,9 @@ std::vector<Race> run_races(const Layout& layout, const tensor::Cells& sample,
 
 }  // namespace
 
-tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed) {
-  const double share = cells / std::max<double>(layout.cells().pieces(), 1);
-  return layout.cells().sample(std::min(share, 1.0), seed, kLargeCell);
+tensor::Cells seed_sample(const tensor::Cells& all, double cells, uint64_t seed) {
+  const double share = cells / std::max<double>(all.pieces(), 1);
+  return all.sample(std::min(share, 1.0), seed, kLargeCell);
 }
 
 std::vector<Seed> draw_seeds(const Residual& residual, const tensor::Cells& sample, size_t count,
@@ -479,12 +479,13 @@ std::vector<Seed> draw_seeds(const Residual& residual, const tensor::Cells& samp
 
 std::vector<Seed> draw_fine_seeds(const Residual& residual, const tensor::Cells& sample,
                                   size_t count, uint64_t seed) {
-  return draw_on_fibers(residual, long_fibers(residual, sample, seed), count, seed);
+  return draw_on_fibers(residual, long_fibers(residual, residual.layout.cells(), sample, seed),
+                        count, seed);
 }
 
-tensor::Cells long_fibers(const Residual& residual, const tensor::Cells& sample, uint64_t seed) {
-  return on_long_fibers(residual.layout, residual.explained, missed_cells(sample, residual),
-                        mix(mix(seed)));
+tensor::Cells long_fibers(const Residual& residual, const tensor::Cells& all,
+                          const tensor::Cells& sample, uint64_t seed) {
+  return on_long_fibers(residual, all, missed_cells(sample, residual), mix(mix(seed)));
 }
 
 tensor::Cells uncovered(const tensor::Cells& some, const Shards& rows) {
@@ -526,7 +527,7 @@ std::vector<Seed> draw_on_fibers(const Residual& residual, const tensor::Cells& 
 
 size_t draw_label(const Residual& residual, int mode, uint64_t seed) {
   constexpr double kCells = 20'000;
-  const tensor::Cells sample = seed_sample(residual.layout, kCells, seed);
+  const tensor::Cells sample = seed_sample(residual.layout.cells(), kCells, seed);
   absl::flat_hash_map<tensor::Index, double> slices;
   for (const Missed& cell : missed_cells(sample, residual)) {
     slices[cell.index[mode]] += cell.energy;

@@ -16,11 +16,13 @@ using Seed = std::array<Key, kMaxModes>;
 struct Residual {
   const Layout& layout;
   const Shards& explained;  // The model is its first columns.
-  const Weights& weights;   // If the cells are a core. Else it is empty.
+  const Weights& weights;
+  double least_find = 0;  // Scouts report no pattern with less energy.   // If the cells are a
+                          // core. Else it is empty.
 };
 
 // About so many of the cells, in which to look for seeds.
-tensor::Cells seed_sample(const Layout& layout, double cells, uint64_t seed);
+tensor::Cells seed_sample(const tensor::Cells& all, double cells, uint64_t seed);
 
 // Draws up to `count` unlike cells that are underestimated. They come from several draws, each for
 // one shape of pattern, so that no shape can take all the seeds. The draws that go by hosts avoid
@@ -34,8 +36,9 @@ std::vector<Seed> draw_seeds(const Residual& residual, const tensor::Cells& samp
 std::vector<Seed> draw_fine_seeds(const Residual& residual, const tensor::Cells& sample,
                                   size_t count, uint64_t seed);
 
-// Its two steps: the cells on those fibers, and the draw among them.
-tensor::Cells long_fibers(const Residual& residual, const tensor::Cells& sample, uint64_t seed);
+// Its two steps: those of `all` cells that lie on such fibers, and the draw among them.
+tensor::Cells long_fibers(const Residual& residual, const tensor::Cells& all,
+                          const tensor::Cells& sample, uint64_t seed);
 std::vector<Seed> draw_on_fibers(const Residual& residual, const tensor::Cells& sifted,
                                  size_t count, uint64_t seed);
 
