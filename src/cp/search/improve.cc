@@ -212,16 +212,14 @@ class Improver {
     search.best() = std::move(wide);
   }
 
-  // At first the sources are solved against only the core's labels, so a whole sweep follows. It
-  // keeps the faint rows unless much has changed. Returns the gain over the model, and sets
-  // `gained` to that of the winner's last sweep.
+  // At first the sources are solved against only the core's labels, so a whole sweep follows.
+  // Returns the gain over the model, and sets `gained` to that of the winner's last sweep.
   double lift(const Lift& core, const Factors& base, const Factors& found, const Verdict& verdict,
               double& gained) {
     model_.rows.copies.clear();
     Factors challenger = core.lifted(model_, base, found);
-    als_.solve_every_host(challenger);
-    if (team_.agree(verdict.lead > allowance())) challenger.faint = {};
-    const double last = als_.sweep_every_label(challenger).of_others;
+    als_.solve_every_host(challenger, Care::kCoarse);
+    const double last = als_.sweep_every_label(challenger, Care::kFinal).of_others;
     const double gain = als_.cost(model_) - als_.cost(challenger);
     if (!team_.agree(gain > (verdict.searched.is_preferred ? -kClearWin * allowance() : 0))) {
       als_.layout().share(model_.rows);
@@ -238,7 +236,7 @@ class Improver {
     const double before = als_.cost(model_);
     model_.rows.copies.clear();
     Factors wide = core.lifted(model_, base, found);
-    als_.solve_every_host(wide);
+    als_.solve_every_host(wide, Care::kCoarse);
     note(hold_open_contest(als_, model_, std::move(wide)), verdict.left_out, gained);
     return before - als_.cost(model_);
   }
@@ -250,7 +248,7 @@ class Improver {
       settle(als_, model_, gained);
     for (int done = 0; done < policy_.most_follow_ups; ++done) {
       if (!team_.agree(gained > policy_.worth_another * allowance())) return;
-      gained = als_.sweep_every_label(model_).of_others;
+      gained = als_.sweep_every_label(model_, Care::kFinal).of_others;
     }
   }
 

@@ -1,5 +1,6 @@
 
 #include "cp/fixtures_test.h"
+#include "cp/update_policy.h"
 #include "cp/search/check.h"
 #include "cp/search/debt.h"
 #include "cp/search/scouts.h"
@@ -587,10 +588,44 @@ TEST(LargeTensor, ARefreshReadsEachFileAFewTimes) {
       return replay.passes_over_files();
     };
     for (uint64_t hour = 0; hour + 1 < kHours; ++hour) replay.load(large_hour(hour));
-    EXPECT_LT(passes_after(large_hour(kHours - 1)), 11.5);
-    EXPECT_LT(passes_after(noise(10'000, kHours - 1, 400'000, 100)), 8.5);
-    EXPECT_LT(passes_after(scan(3'000'000, 23, 50'000)), 14.5);
+    EXPECT_LT(passes_after(large_hour(kHours - 1)), 9.5);
+    EXPECT_LT(passes_after(noise(10'000, kHours - 1, 400'000, 100)), 6.5);
+    EXPECT_LT(passes_after(scan(3'000'000, 23, 50'000)), 12.5);
     EXPECT_NEAR(predicted(replay, {key(3'000'000), key(7), key(23), key(kHours - 1)}), 1, 0.01);
+  }
+}
+
+// Each member has only a few cells of such a server, whose sums alone are too faint to matter. With
+// the second share of the energy, its row is not one of those that its peers are solved against.
+TEST(LargeTensor, ASweepOfManyMembersGivesWeakServersTheirRows) {
+  const size_t cells = std::sqrt(0.02 * kClients * kHours);
+  const auto weak_servers = [&](uint64_t seed) {
+    tensor::Entries entries(4);
+    for (uint64_t cell = 0; cell < 300 * cells; ++cell) {
+      const uint64_t draw = mix(mix(seed) + cell);
+      entries.append({key(draw % kClients), key(5'000'000 + cell / cells), key(443),
+                      key(draw / kClients % kHours)},
+                     1);
+    }
+    return entries;
+  };
+  for (const double share : {kUpdatePolicy.least_peer_share, 1e-6}) {
+    const UpdatePolicy policy{.least_peer_share = share};
+    Replay replay({.settings = {.rank = 2, .update = &policy},
+                   .values = tensor::Values::kBinary,
+                   .members = 24});
+    for (uint64_t hour = 0; hour < kHours; ++hour) replay.load(large_hour(hour));
+    replay.load(weak_servers(1));
+    for (const bool is_load : {true, false}) {
+      replay.start_refresh();
+      replay.finish_refresh();
+      const study::RowAccuracy rows = replay.row_accuracy(1);
+      EXPECT_GT(rows.strong, kClients + 290);
+      EXPECT_EQ(rows.right, rows.strong);
+      EXPECT_FALSE(replay.members()[0].model.upkeep.is_suspect);
+      if (is_load) replay.round(weak_servers(2));
+      for (Replay::Member& member : replay.members()) member.model.watch.reset();
+    }
   }
 }
 

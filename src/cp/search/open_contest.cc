@@ -195,7 +195,7 @@ class Contests {
     Shards rows = feasible(als_, times(wide.rows, unflattened(pruning.mix, wide.width())));
     wide = {};
     Factors challenger = als_.factors(std::move(rows));
-    const double last_sweep = als_.sweep_every_label(challenger).of_others;
+    const double last_sweep = als_.sweep_every_label(challenger, Care::kFinal).of_others;
     const double gain = team_.agree(als_.cost(model_) - als_.cost(challenger));
     if (!(gain > kNegligibleShare * als_.energy())) return 0;
     model_ = std::move(challenger);

@@ -15,6 +15,7 @@
 #include "cp/search/succession.h"
 #include "cp/search/tangle.h"
 #include "cp/search_policy.h"
+#include "cp/update/hosts.h"
 #include "cp/update/waiting.h"
 #include "factors/redeal.h"
 
@@ -159,7 +160,9 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   Factors incumbent = als.warm_start(frozen);
   if (!frozen.shown) start = pack(incumbent);
   const bool is_zero = context.team.agree(hadamard(incumbent.grams).trace() == 0);
-  const Als::Gains gains = is_zero ? Als::Gains() : als.sweep_every_label(incumbent);
+  // Without its faint rows it is of a load, and seldom stays.
+  const Care care = incumbent.faint[1] ? Care::kFinal : Care::kCoarse;
+  const Als::Gains gains = is_zero ? Als::Gains() : als.sweep_every_label(incumbent, care);
   effort_.swept = gains.of_others;
   if (!summary_.accounts.trusted() && !is_unsearched(summary_) &&
       pieces_ >= context.settings.search->large_cells) {
@@ -175,7 +178,9 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   als.measure_if_close(incumbent, als.fit(incumbent));
   if (context.team.is_root())
     spdlog::debug("a full refresh gained {:.2g} of the energy", found.gain / als.energy());
-  return {succeed(frozen.summary, start, als, std::move(incumbent)), std::move(found)};
+  Model model = succeed(frozen.summary, start, als, std::move(incumbent));
+  model.settled = rejudged(context, als.layout(), model, frozen.settled);
+  return {std::move(model), std::move(found)};
 }
 
 // For the next watch of a model that has just gained so much. The pace of a crowded one starts

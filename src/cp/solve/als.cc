@@ -8,6 +8,7 @@
 #include "cp/gate.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/sums.h"
+#include "cp/update_policy.h"
 
 namespace tidecp::cp {
 namespace {
@@ -26,14 +27,15 @@ constexpr double kFaintShare = 2e-4;
 constexpr double kLeastCellsForFaint = 2e6;
 
 // Faint rows of the modes after the first may stay as rounds left them, which can be half their
-// size. Analysts read rows from 0.01 of a cell's energy on, so none that might be one is faint.
-constexpr double kMostFaintLater = 2.5e-3;
+// size. Analysts read rows from 0.01 of a cell's energy on, so none that might be one is left so.
+constexpr double kMostLeft = 2.5e-3;
 
 // Below this, what floats lose moves a fit by under 0.0001.
 constexpr double kCloseFit = 0.6;
 
 constexpr double kTrimmedShare = 1e-3;
 constexpr double kMostTrimmed = 1e-4;  // Of a cell's energy.
+constexpr double kMostTrimmedIfCoarse = 1e-2;
 
 // For each component, the part of its energy that the others cancel.
 Eigen::ArrayXd cancelled(const Small& overlap) {
@@ -172,18 +174,19 @@ Factors Als::warm_start(const Model& model) const {
 }
 
 double Als::faint_below(int mode) const {
-  return mode == 0 ? faint_ : std::min(faint_, kMostFaintLater * unit());
+  const double peer = std::max(kMostLeft * unit(), settings_.update->least_peer_share * energy_);
+  return mode == 0 ? faint_ : std::min(faint_, peer);
 }
 
 bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_.modes(); }
 
 // A member's part of a row is left out if it is very faint. Even if the parts of all members that
 // are lost were to add up in the same rows, they would be worth a small share of the energy.
-Floor Als::floor(const PerMode& grams, int mode) const {
+Floor Als::floor(const PerMode& grams, int mode, Care care) const {
   const double members = layout_.team().size();
   const double rows = layout_.cells().labels(mode).size() + 1;
-  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows),
-                                 kMostTrimmed * unit())};
+  const double most = (care == Care::kCoarse ? kMostTrimmedIfCoarse : kMostTrimmed) * unit();
+  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows), most)};
   std::ranges::transform(grams, std::back_inserter(floor.scales), inverse_norms);
   return floor;
 }
@@ -226,26 +229,30 @@ void Als::solve_time(Factors& factors) const {
   solve(factors, std::array{layout_.modes() - 1}, Restraint::kReadable);
 }
 
-Als::Gains Als::sweep_every_label(Factors& factors) const {
-  return solve(factors, modes_in(Order::kTimeFirst, layout_.modes()), Restraint::kReadable,
-               /*every_label=*/true);
+Als::Gains Als::sweep_every_label(Factors& factors, Care care) const {
+  return solve(factors, modes_in(Order::kTimeFirst, layout_.modes()), Restraint::kReadable, care);
 }
 
-void Als::solve_every_host(Factors& factors) const {
-  solve(factors, modes_in(Order::kByNumber, layout_.modes() - 2), Restraint::kReadable,
-        /*every_label=*/true);
+void Als::solve_every_host(Factors& factors, Care care) const {
+  solve(factors, modes_in(Order::kByNumber, layout_.modes() - 2), Restraint::kReadable, care);
 }
 
 // Faint rows that were kept are no longer so if their component has grown manyfold.
 void Als::complete(Factors& factors) const {
   bool lacking = false;
+  bool is_rough = false;
   for (int mode = 0; factors.rows.core[mode]; ++mode) {
     std::optional<Faint>& faint = factors.faint[mode];
     const double held = faint ? faint->energy(factors.grams, mode) : 0;
     if (layout_.team().agree(held > 2 * kFaintShare * energy_)) faint.reset();
     lacking |= !faint;
+    is_rough |= faint && faint->is_rough;
   }
-  if (lacking) sweep_every_label(factors);
+  if (lacking) {
+    sweep_every_label(factors, Care::kFinal);
+  } else if (is_rough) {
+    solve_every_host(factors, Care::kFinal);
+  }
 }
 
 tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint restraint,
@@ -259,11 +266,10 @@ tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint
 
 // A source with one cell may be a new client of a large service, so mode 0 has no floor. Such a
 // mode is never the first of a whole sweep, so this gives no `inner_before`.
-tensor::Solved Als::solve_every_label(Factors& factors, int mode) const {
+tensor::Solved Als::solve_every_label(Factors& factors, int mode, Care care) const {
   Shards& rows = factors.rows;
   const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
   const RowSolver solver = this->solver(factors.grams, mode, Restraint::kReadable);
-  const Floor least = floor(factors.grams, mode);
   Sorter sorter(layout_.keys(mode).size(), weights, faint_below(mode));
   tensor::Solved solved;
   const auto solve_slab = [&](tensor::Matrix& sums, const tensor::Subset* slab) {
@@ -271,15 +277,30 @@ tensor::Solved Als::solve_every_label(Factors& factors, int mode) const {
     solved.inner += some.inner;
     sorter.add(sums, slab, some.gram);
   };
-  layout_.mttkrp(rows, mode, mode == 0 ? nullptr : &least, solve_slab);
+  std::optional<Faint> left = std::exchange(factors.faint[mode], {});
+  if (mode == 0 || (left && left->is_rough)) left.reset();
+  if (left) {
+    tensor::LabelSet wanted = left->rows.take_above(weights, kMostLeft * unit()).named();
+    for (const tensor::Index label : rows.core[mode]->labels().indexes()) wanted.insert(label);
+    layout_.mttkrp(rows, mode, std::move(wanted), solve_slab);
+  } else if (mode == 0 || care == Care::kFinal) {
+    layout_.mttkrp(rows, mode, solve_slab);
+  } else {
+    layout_.mttkrp(rows, mode, floor(factors.grams, mode, care), solve_slab);
+  }
+  if (mode == 0 && care == Care::kFinal) sorter.widen(settings_.update->least_peer * unit());
   solved.gram = sorter.finish(mode, rows);
-  solved.inner -=
-      factors.faint[mode].emplace(std::move(sorter).faint()).energy(factors.grams, mode);
+  Faint& faint = factors.faint[mode].emplace(std::move(sorter).faint());
+  faint.is_rough = care != Care::kFinal;
+  solved.inner -= faint.energy(factors.grams, mode);
+  if (!left) return solved;
+  faint.gram += left->rows.gram();
+  faint.rows.add(std::move(left->rows));
   return solved;
 }
 
 Als::Gains Als::solve(Factors& factors, std::span<const int> order, Restraint restraint,
-                      bool every_label) const {
+                      std::optional<Care> every_label) const {
   tensor::Sweep passes;
   const double energy_before = hadamard(factors.grams).sum();
   double before = 0;  // The residual's energy, before the first mode and after it.
@@ -289,9 +310,9 @@ Als::Gains Als::solve(Factors& factors, std::span<const int> order, Restraint re
     const bool first = mode == order.front();
     std::optional<Faint>& faint = factors.faint[mode];
     // Rounds keep the faint rows of later modes well enough to tell when one has become strong.
-    const bool widens = every_label && may_be_faint(mode) && (mode == 0 || !faint);
-    if (widens || !every_label) faint.reset();
-    tensor::Solved solved = widens ? solve_every_label(factors, mode)
+    const bool widens = every_label && may_be_faint(mode) && (mode == 0 || !faint || every_label == Care::kFinal);
+    if (!every_label) faint.reset();
+    tensor::Solved solved = widens ? solve_every_label(factors, mode, *every_label)
                                    : solve_core(factors, mode, first, restraint, passes);
     factors.grams[mode] = std::move(solved.gram);
     // The MTTKRPs give <X, M> for free.

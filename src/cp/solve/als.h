@@ -43,6 +43,16 @@ enum class Signs : uint8_t {
   kHalfZero,  // The same with zeros for the negative ones.
 };
 
+// How a sweep of every label treats the modes after the first that have faint rows, which in a flow
+// tensor is that of the destinations. Solving all of those costs several times as much as the rest.
+enum class Care : uint8_t {
+  kCoarse,  // It finds the rows that matter to the fit.
+  kFine,    // It also finds those of a pattern that has only begun to grow.
+  // For rows that are published. The sums have no floor, and take in faint sources too. Of the
+  // faint rows that are not rough, only those that analysts may read are solved again.
+  kFinal,
+};
+
 // Exact alternating least squares on all of a team's cells. Methods are collective.
 class Als {
  public:
@@ -84,18 +94,19 @@ class Als {
   void solve_time(Factors& factors) const;
 
   // A sweep in the faster order that solves the row of every label against the core, a slab at a
-  // time. Those that are strong are the new core. A mode after the first that has its faint rows
-  // already keeps them, and its core. The hosts come last, so their rows are least-squares ones.
+  // time. Those that are strong are the new core. Unless it is final, a mode after the first that
+  // has its faint rows already keeps them, and its core. The hosts come last, so their rows are
+  // least-squares ones.
   struct Gains {
     double of_time = 0;  // That mode comes first, and rounds or a load may have left it behind.
     double of_others = 0;
   };
-  Gains sweep_every_label(Factors& factors) const;
+  Gains sweep_every_label(Factors& factors, Care care = Care::kFine) const;
 
   // The same for only the modes before the last two, or for mode 0 if there are three.
-  void solve_every_host(Factors& factors) const;
+  void solve_every_host(Factors& factors, Care care = Care::kFine) const;
 
-  // Makes that sweep unless the factors have their faint rows already.
+  // Does what the factors lack of a final sweep.
   void complete(Factors& factors) const;
 
   // Plain ALS, until the fit moves by under `tolerance` of itself, or `most` times.
@@ -112,13 +123,13 @@ class Als {
 
  private:
   Gains solve(Factors& factors, std::span<const int> order, Restraint restraint,
-              bool every_label = false) const;
+              std::optional<Care> every_label = {}) const;
   tensor::Solved solve_core(Factors& factors, int mode, bool first, Restraint restraint,
                             tensor::Sweep& passes) const;
-  tensor::Solved solve_every_label(Factors& factors, int mode) const;
+  tensor::Solved solve_every_label(Factors& factors, int mode, Care care) const;
   bool may_be_faint(int mode) const;
   double faint_below(int mode) const;
-  Floor floor(const PerMode& grams, int mode) const;
+  Floor floor(const PerMode& grams, int mode, Care care) const;
   double most_charge(const Small& overlap) const;
   RowSolver solver(const PerMode& grams, int mode, Restraint restraint) const;
 

@@ -18,11 +18,23 @@ void Sorter::add(const tensor::Matrix& rows, const tensor::Subset* slab, const S
   faint_.gram += gram;
 }
 
+void Sorter::widen(double least) {
+  least = widened(faint_.rows.energies(weights_), least, strong_.named().size());
+  strong_.add(faint_.rows.take_above(weights_, least));
+}
+
 Small Sorter::finish(int mode, Shards& rows) {
   make_core(strong_, mode, rows);
   Small gram = tensor::gram(rows.own[mode]);
   faint_.gram -= gram;
   return gram;
+}
+
+double widened(std::vector<float> energies, double least, size_t strong) {
+  strong += std::erase_if(energies, [&](float energy) { return energy > least; });
+  if (energies.size() <= strong) return 0;
+  std::ranges::nth_element(energies, energies.begin() + strong, std::greater());
+  return energies[strong];
 }
 
 void make_core(const PackedRows& strong, int mode, Shards& rows) {

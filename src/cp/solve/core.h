@@ -15,6 +15,7 @@ namespace tidecp::cp {
 struct Faint {
   PackedRows rows;
   Small gram;
+  bool is_rough = false;  // They were solved, but not for publishing.
 
   // What they add to |M|^2. As least-squares rows they add as much to <X, M>.
   double energy(const PerMode& grams, int mode) const {
@@ -37,6 +38,9 @@ class Sorter {
   // Forgets the faint ones. Returns the places of the others in `rows`.
   tensor::LabelSet add_strong(const tensor::Matrix& rows, const tensor::Subset* slab);
 
+  // Lowers the bound as widened() does.
+  void widen(double least);
+
   // Makes the strong rows that mode of `rows`, and returns their Gram matrix.
   Small finish(int mode, Shards& rows);
   Faint faint() && { return std::move(faint_); }  // After that.
@@ -47,6 +51,10 @@ class Sorter {
   PackedRows strong_;
   Faint faint_;
 };
+
+// Faint rows add up in the sums of a weak peer. This lowers the bound `least` on their energy until
+// up to twice as many are above it. There are so many `strong` ones beside those with `energies`.
+double widened(std::vector<float> energies, double least, size_t strong = 0);
 
 // One mode's rows, and back: the labels that have a packed row become that mode's core.
 PackedRows packed(const Layout& layout, const Shards& rows, int mode);

@@ -346,11 +346,34 @@ void Layout::mttkrp(Shards& rows, int mode, Matrix& out, tensor::Sweep* sweep) c
   sum(std::move(terms), mode).unpack(rows.core[mode].get(), out);
 }
 
-void Layout::mttkrp(Shards& rows, int mode, const Floor* floor, SlabVisitor visitor) const {
+void Layout::mttkrp(Shards& rows, int mode, SlabVisitor visitor) const {
+  sum_slabs(rows, mode, LabelSet::all(cells_.labels(mode).size()), nullptr, visitor);
+}
+
+void Layout::mttkrp(Shards& rows, int mode, const Floor& floor, SlabVisitor visitor) const {
   if (!alone()) rows.copies.forget(mode);
   const size_t all = cells_.labels(mode).size();
-  const bool many = floor != nullptr && all > slab_rows(mode, rows.own[0].cols());
-  const LabelSet labels = many ? reached(rows, cells_, mode, *floor) : LabelSet::all(all);
+  const bool many = all > slab_rows(mode, rows.own[0].cols());
+  sum_slabs(rows, mode, many ? reached(rows, cells_, mode, floor) : LabelSet::all(all), &floor,
+            visitor);
+}
+
+// The owners' wishes travel as rows of one column.
+void Layout::mttkrp(Shards& rows, int mode, LabelSet wanted, SlabVisitor visitor) const {
+  if (!alone()) {
+    Shards marks{std::vector<Matrix>(modes())};
+    marks.own[mode].reset(wanted.size() + 1, 1);
+    for (size_t i = 0; i + 1 < marks.own[mode].rows(); ++i) marks.own[mode](i, 0) = 1;
+    marks.core.set(mode, std::move(wanted));
+    share(marks, mode);
+    wanted = marks.copies.forget(mode);
+  }
+  sum_slabs(rows, mode, wanted, nullptr, visitor);
+}
+
+void Layout::sum_slabs(Shards& rows, int mode, const LabelSet& labels, const Floor* floor,
+                       SlabVisitor visitor) const {
+  if (!alone()) rows.copies.forget(mode);
   Junction::Terms terms;
   local_slabs(rows, cells_, mode, labels, [&](Matrix& sums, const Subset* slab) {
     if (floor != nullptr) drop_faint(sums, weights_of(*floor, mode), floor->energy);

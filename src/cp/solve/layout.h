@@ -88,8 +88,12 @@ class Layout {
   void mttkrp(Shards& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr) const;
 
   // The same for all of this member's own labels, in the core or not, of a mode before the last
-  // two. The sums of those in no slab are zeros. With a floor, so are those that would be faint.
-  void mttkrp(Shards& rows, int mode, const Floor* floor, SlabVisitor visitor) const;
+  // two. The sums of those in no slab are zeros.
+  void mttkrp(Shards& rows, int mode, SlabVisitor visitor) const;
+  // So are those that would be faint,
+  void mttkrp(Shards& rows, int mode, const Floor& floor, SlabVisitor visitor) const;
+  // or all but those of the `wanted` labels.
+  void mttkrp(Shards& rows, int mode, tensor::LabelSet wanted, SlabVisitor visitor) const;
 
   // Local: the MTTKRP of only `some` of this member's cells, which have the labels of cells().
   Sums own_mttkrp(const Shards& rows, const tensor::Cells& some, int mode) const;
@@ -124,6 +128,8 @@ class Layout {
                     const tensor::Subset* slab, tensor::Matrix& out, tensor::Sweep* sweep) const;
   void local_slabs(const Shards& rows, const tensor::Cells& some, int mode,
                    const tensor::LabelSet& labels, SlabVisitor visitor) const;
+  void sum_slabs(Shards& rows, int mode, const tensor::LabelSet& labels, const Floor* floor,
+                 SlabVisitor visitor) const;
   void add(Sums sums, Addend& addend) const;
   PackedRows sum(Junction::Terms terms, int mode) const;
 

@@ -84,13 +84,21 @@ void compare_core_with_whole(Team& team) {
     expect_near(found, all.unpacked(core.core[mode].get()));
     if (!core.core[mode]) continue;
 
-    PackedRows every(expected.rows(), expected.cols());
-    slabs.mttkrp(core, mode, mode == 1 ? &none : nullptr,
-                 [&](Matrix& sums, const tensor::Subset* slab) {
-                   EXPECT_LT(sums.rows(), 150);
-                   every.add(sums, slab);
-                 });
-    expect_near(every.unpacked(nullptr), expected);
+    const auto sums_with = [&](auto... choice) {
+      PackedRows every(expected.rows(), expected.cols());
+      slabs.mttkrp(core, mode, choice..., [&](Matrix& sums, const tensor::Subset* slab) {
+        EXPECT_LT(sums.rows(), 150);
+        every.add(sums, slab);
+      });
+      return every.unpacked(nullptr);
+    };
+    expect_near(sums_with(), expected);
+    if (mode == 1) expect_near(sums_with(none), expected);
+    const auto is_wanted = [](size_t i) { return i % 5 < 2; };
+    for (size_t i = 0; i < expected.rows(); ++i) {
+      if (!is_wanted(i)) std::ranges::fill(expected.row(i), 0);
+    }
+    expect_near(sums_with(tensor::LabelSet::where(expected.rows(), is_wanted)), expected);
   }
 }
 

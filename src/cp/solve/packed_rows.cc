@@ -46,6 +46,28 @@ void add_rows(const Parcel& parcel, const Subset* subset, Matrix& out) {
   }
 }
 
+Matrix dense(const Parcel& parcel, size_t cols) {
+  Matrix rows(parcel.labels.size(), cols);
+  const Word* row = parcel.rows.data();
+  for (size_t k = 0; k < rows.rows(); ++k) row += factors::add_row(row, cols, rows.row(k).data());
+  return rows;
+}
+
+// Calls visitor(label, words, energy) for each row.
+void weigh_rows(const Parcel& parcel, const Eigen::VectorXd& weights, auto visitor) {
+  const Word* row = parcel.rows.data();
+  for (const Index label : parcel.labels) {
+    double energy = 0;
+    factors::for_each_entry(row, weights.size(), [&](size_t r, Word word) {
+      const double value = std::bit_cast<float>(word);
+      energy += weights[r] * value * value;
+    });
+    const size_t words = factors::packed_words(row, weights.size());
+    visitor(label, std::span(row, words), static_cast<float>(energy));
+    row += words;
+  }
+}
+
 }  // namespace
 
 void for_each_part(size_t rows, size_t parts, absl::FunctionRef<void(size_t)> body) {
@@ -79,13 +101,43 @@ void PackedRows::add(PackedRows other) {
   std::ranges::move(other.parcels_, std::back_inserter(parcels_));
 }
 
+std::vector<float> PackedRows::energies(const Eigen::VectorXd& weights) const {
+  std::vector<float> all;
+  for (const Parcel& parcel : parcels_)
+    weigh_rows(parcel, weights, [&](Index, auto, float energy) { all.push_back(energy); });
+  return all;
+}
+
+PackedRows PackedRows::take_above(const Eigen::VectorXd& weights, double least) {
+  std::vector<Parcel> taken(parcels_.size());
+  parallel_for(parcels_.size(), [&](size_t part, int /*slot*/) {
+    Parcel left;
+    weigh_rows(parcels_[part], weights, [&](Index label, std::span<const Word> row, float energy) {
+      Parcel& to = energy > least ? taken[part] : left;
+      to.labels.push_back(label);
+      to.rows.insert(to.rows.end(), row.begin(), row.end());
+    });
+    if (taken[part].labels.empty()) return;
+    left.rows.shrink_to_fit();
+    parcels_[part] = std::move(left);
+  });
+  return {labels_, cols_, std::move(taken)};
+}
+
+Eigen::MatrixXd PackedRows::gram() const {
+  std::vector<Eigen::MatrixXd> parts(parcels_.size());
+  parallel_for(parcels_.size(), [&](size_t part, int /*slot*/) {
+    parts[part] = tensor::gram(dense(parcels_[part], cols_));
+  });
+  Eigen::MatrixXd sum = Eigen::MatrixXd::Zero(cols_, cols_);
+  for (const Eigen::MatrixXd& part : parts) sum += part;
+  return sum;
+}
+
 void PackedRows::multiply(const Eigen::MatrixXd& mix) {
   parallel_for(parcels_.size(), [&](size_t part, int /*slot*/) {
     Parcel& parcel = parcels_[part];
-    Matrix rows(parcel.labels.size(), cols_);
-    const Word* row = parcel.rows.data();
-    for (size_t k = 0; k < rows.rows(); ++k)
-      row += factors::add_row(row, cols_, rows.row(k).data());
+    Matrix rows = dense(parcel, cols_);
     tensor::multiply(rows, mix, rows);
     parcel = pack(
         rows, 0, rows.rows(), [](size_t) { return true; },

@@ -42,6 +42,13 @@ class PackedRows {
       absl::FunctionRef<bool(size_t i)> wanted = [](size_t) { return true; });
   void add(PackedRows other);
 
+  // The energy of each row, as in sparsify(), in no order.
+  std::vector<float> energies(const Eigen::VectorXd& weights) const;
+  // Moves out the rows that have more than `least`.
+  PackedRows take_above(const Eigen::VectorXd& weights, double least);
+
+  Eigen::MatrixXd gram() const;  // No parcels may overlap, here and in the two above.
+
   // Multiplies each row by a square matrix.
   void multiply(const Eigen::MatrixXd& mix);
 

@@ -5,13 +5,13 @@
 #include <numeric>
 
 #include "cp/gate.h"
+#include "cp/solve/core.h"
 #include "cp/solve/row_ops.h"
 #include "cp/solve/row_solver.h"
 #include "cp/solve/sums.h"
 #include "cp/update/judge.h"
 #include "cp/update/owed.h"
 #include "cp/update/own_rows.h"
-#include "cp/update/settled.h"
 #include "cp/update_policy.h"
 #include "tensor/columns/loops.h"
 
@@ -47,16 +47,16 @@ class Comparison {
         model_(model),
         solver_(context.settings.factors, normal_, unit_) {}
 
-  // `sums` are the MTTKRP of all cells of a slab of this member's labels `keys`. A row outside the
-  // `core`, if there is one, is left alone if its sums have less than the energy `least`.
+  // `sums` are the MTTKRP of all cells of a slab of this member's labels `keys`. A row that is not
+  // `audible` is left alone if its sums have less than the energy `least`.
   void add(std::span<const Key> keys, const Matrix& sums, const tensor::Subset* slab,
-           const tensor::Subset* core, double least) {
+           const LabelSet& audible, double least) {
     const LabelSet strong = strong_rows(sums, inverse_diagonal(normal_), least * unit_);
     const Indexes labels =
         (slab != nullptr ? slab->labels() : LabelSet::all(keys.size())).indexes();
     Indexes places;
     for (tensor::Index i = 0; i < labels.size(); ++i) {
-      if (strong.contains(i) || core == nullptr || core->labels().contains(labels[i]))
+      if (strong.contains(i) || audible.contains(labels[i]))
         places.push_back(i);
     }
     const size_t most = kPieceBytes / (sizeof(float) * std::max(sums.stride(), Matrix::kPadding));
@@ -146,52 +146,60 @@ class Comparison {
   Small figures_ = Small::Zero(4, 1);  // A Lag, and what is added to <X, M>.
 };
 
-// Faint rows add up in the sums of a weak peer. This lowers the bound `least` on their energy until
-// up to twice as many rows are above it.
-double widened(const OwnRows& own, double least) {
-  std::vector<double> faint;
-  size_t others = 0;
-  for (size_t i = 0; i < own.keys().size(); ++i) {
-    others += own.energy(i) > least;
-    if (own.energy(i) > 0 && own.energy(i) <= least) faint.push_back(own.energy(i));
+// A model's rows for the passes over a layout's cells.
+class Rows {
+ public:
+  Rows(Context context, const Layout& layout, const Model& model)
+      : context_(context), layout_(layout) {
+    for (int mode = 0; mode < layout.modes(); ++mode) read(model, mode);
+    layout.share(rows_);
   }
-  if (faint.size() <= others) return 0;
-  std::ranges::nth_element(faint, faint.begin() + others, std::greater());
-  return faint[others];
-}
 
-// A mode before the last two may have very many labels, so its faint rows are left out.
-void read_mode(Context context, const Layout& layout, const Model& model, int mode, Shards& rows) {
-  const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
-  const OwnRows own(layout, model, mode);
-  const double least = context.settings.update->least_peer * unit;
-  own.read_into(rows, widened(own, least));
-}
-
-Shards shared_rows(Context context, const Layout& layout, const Model& model) {
-  Shards rows;
-  for (int mode = 0; mode < layout.modes(); ++mode) read_mode(context, layout, model, mode, rows);
-  layout.share(rows);
-  return rows;
-}
-
-// The layout has all cells of the labels that it names in this mode.
-Lag solve_mode(Context context, const Layout& layout, int mode, Shards& rows, Model& model,
-               double stride = 1) {
-  Comparison comparison(context, mode, stride, model);
-  const double least = owes_rows(model) ? 0 : context.settings.update->least_open_energy;
-  const auto compare = [&](Matrix& sums, const tensor::Subset* slab) {
-    comparison.add(layout.keys(mode), sums, slab, rows.core[mode].get(), least);
-  };
-  if (mode + 2 >= layout.modes()) {
-    Matrix sums;
-    layout.mttkrp(rows, mode, sums);
-    compare(sums, rows.core[mode].get());
-  } else {
-    layout.mttkrp(rows, mode, nullptr, compare);
+  void update(const Model& model, int mode) {
+    read(model, mode);
+    layout_.share(rows_, mode);
   }
-  return comparison.finish();
-}
+
+  // The layout has all cells of the labels that it names in this mode. It spoils that mode's rows.
+  Lag solve(int mode, Model& model, double stride = 1) {
+    Comparison comparison(context_, mode, stride, model);
+    const double least = owes_rows(model) ? 0 : policy_.least_open_energy;
+    const auto compare = [&](Matrix& sums, const tensor::Subset* slab) {
+      comparison.add(layout_.keys(mode), sums, slab, audible_[mode], least);
+    };
+    if (mode + 2 >= layout_.modes()) {
+      Matrix sums;
+      layout_.mttkrp(rows_, mode, sums);
+      compare(sums, nullptr);
+    } else if (mode == 0 || owes_rows(model)) {
+      layout_.mttkrp(rows_, mode, compare);
+    } else {
+      layout_.mttkrp(rows_, mode, audible_[mode], compare);
+    }
+    return comparison.finish();
+  }
+
+ private:
+  // A mode before the last two may have very many labels, so its faint rows are left out.
+  void read(const Model& model, int mode) {
+    const Summary& summary = model.summary;
+    const OwnRows own(layout_, model, mode);
+    std::vector<float> energies(own.keys().size());
+    for (size_t i = 0; i < energies.size(); ++i) energies[i] = own.energy(i);
+    const double least =
+        widened(std::move(energies), policy_.least_peer * unit_energy(summary.energy, summary.nonzeros));
+    audible_[mode] = LabelSet::where(own.keys().size(), [&](size_t i) {
+      return own.energy(i) > least || mode + 2 >= layout_.modes();
+    });
+    own.read_into(rows_, std::max(least, mode > 0 ? policy_.least_peer_share * summary.energy : 0));
+  }
+
+  const Context context_;
+  const UpdatePolicy& policy_ = *context_.settings.update;
+  const Layout& layout_;
+  Shards rows_;
+  std::array<LabelSet, kMaxModes> audible_;  // The own labels whose rows may come to matter.
+};
 
 // Judges about one source in `apart`. They lie in a few narrow ranges of positions on each member,
 // and so in few pages of a file.
@@ -206,39 +214,39 @@ Lag sample_sources(Context context, Model model, const tensor::Cells& all, doubl
            (settled->at(0, i) & kLoud) == 0;
   }));
   const Layout layout(context, all.among({&drawn}).narrowed());
-  Shards rows = shared_rows(context, layout, model);
-  return solve_mode(context, layout, 0, rows, model);
+  return Rows(context, layout, model).solve(0, model);
 }
 
-// A flush judges only the labels that it names, and rounds would go on taking any other row that
-// has grown for zeros. The layout has all cells.
-Settled::Pointer rejudged(Context context, const Layout& layout, const Model& model) {
+}  // namespace
+
+Settled::Pointer rejudged(Context context, const Layout& layout, const Model& model,
+                          const Settled::Pointer& earlier) {
+  double members_with_any = earlier ? 1 : 0;
+  context.team.sum({&members_with_any, 1});
+  if (members_with_any == 0) return nullptr;
   std::vector<Verdicts> by_size;
   for (int mode = 0; mode + 1 < layout.modes(); ++mode) {
     by_size.push_back(
         judge_by_size(*context.settings.update, model.summary, OwnRows(layout, model, mode), mode));
   }
-  return Settled::within(model.settled, layout, share_verdicts(layout, std::move(by_size)));
+  return Settled::within(earlier, layout, share_verdicts(layout, std::move(by_size)));
 }
-
-}  // namespace
 
 Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   const UpdatePolicy& policy = *context.settings.update;
   const Layout layout(context, all);
-  Shards rows = shared_rows(context, layout, model);
+  Rows rows(context, layout, model);
   const bool was_suspect = std::exchange(model.upkeep.is_suspect, false);
   model.upkeep.unchecked = model.upkeep.loud_drift = 0;
   for (int mode = kHostModes; owes_rows(model) && mode + 1 < layout.modes(); ++mode) {
-    solve_mode(context, layout, mode, rows, model);
-    read_mode(context, layout, model, mode, rows);
-    layout.share(rows, mode);
+    rows.solve(mode, model);
+    rows.update(model, mode);
   }
   for (int pass = 0; pass < policy.most_passes; ++pass) {
     const int mode = pass % kHostModes;
     Model solved = model;
     const double stride = pass + 1 < policy.most_passes ? 1 : policy.last_stride;
-    const Lag lag = solve_mode(context, layout, mode, rows, solved, stride);
+    const Lag lag = rows.solve(mode, solved, stride);
     if (context.team.is_root())
       spdlog::debug("solved mode {}, in which {} of {} rows lagged", mode, lag.lagging, lag.read);
     // Even a small step of these rows may put the other mode's off again.
@@ -249,12 +257,11 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     model.upkeep.is_suspect |=
         (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
     if (pass + 1 >= kHostModes && !lag.is_common(context.settings)) break;
-    read_mode(context, layout, model, mode, rows);
-    layout.share(rows, mode);
+    rows.update(model, mode);
   }
   model.upkeep.unsolved = 0;
   model.upkeep.is_suspect |= model.upkeep.has_lagged;
-  model.settled = rejudged(context, layout, model);
+  model.settled = rejudged(context, layout, model, model.settled);
   return model;
 }
 

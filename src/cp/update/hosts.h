@@ -9,7 +9,7 @@
 // `all` are this member's cells as of the model, in which no changes wait. Collective.
 
 #include "cp/model.h"
-#include "tensor/cells/cells.h"
+#include "cp/update/settled.h"
 
 namespace tidecp::cp {
 
@@ -18,9 +18,14 @@ namespace tidecp::cp {
 Model check_hosts(Context context, Model model, const tensor::Cells& all);
 
 // Solves the rows of the first two modes in turn until few of them move, and judges the sizes of
-// all rows anew. If the rows are owed, it begins with the other modes but time. A full refresh
-// needs this too: its sweep leaves out the faint sources, which add up in a weak destination's row.
+// all rows anew. If the rows are owed, it begins with the other modes but time.
 Model solve_hosts(Context context, Model model, const tensor::Cells& all);
+
+// The `earlier` verdicts, once the model's rows were solved from all cells, which the layout has.
+// A flush judges only the labels that it names, and rounds would go on taking any other row that
+// has grown for zeros.
+Settled::Pointer rejudged(Context context, const Layout& layout, const Model& model,
+                          const Settled::Pointer& earlier);
 
 // Local. Whether the changes since all cells were last read have paid for reading them again.
 bool may_check_hosts(Context context, const Model& model);

@@ -255,16 +255,18 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
   swept.patience = frozen.patience;
   swept.upkeep = {};
   if (!may_lag(context, swept)) {
+    swept.settled = nullptr;
     swept.open = round(context, swept, none, reading).open;
     return swept;
   }
-  swept.settled = frozen.settled;
   // A sweep ends by solving the hosts, so only what tells of the stream still holds.
   swept.upkeep = {.surprises = frozen.upkeep.surprises,
                   .read_sources = frozen.upkeep.read_sources,
                   .calm = frozen.upkeep.calm,
                   .calm_when_read = frozen.upkeep.calm_when_read};
-  swept = solve_hosts(context, std::move(swept), all);
+  // With three modes it ends with the sources, whose sample says nothing of the others.
+  const bool may_be_off = frozen.upkeep.has_lagged || context.settings.modes == kMinModes;
+  swept = (may_be_off ? solve_hosts : check_hosts)(context, std::move(swept), all);
   const Model summed = flush_round(context, swept, none, reading,
                                    {most_waiting(*context.settings.update, swept), 1, 0});
   swept.open = summed.open;
