@@ -1,12 +1,12 @@
 
 #include "cp/fixtures_test.h"
-#include "cp/update_policy.h"
 #include "cp/search/check.h"
 #include "cp/search/debt.h"
 #include "cp/search/scouts.h"
 #include "cp/search/search.h"
 #include "cp/search_policy.h"
 #include "cp/solve/als.h"
+#include "cp/update_policy.h"
 
 namespace tidecp::cp {
 namespace {

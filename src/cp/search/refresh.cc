@@ -160,8 +160,10 @@ Swept Refresher::search_all(Context context, const Model& frozen, const tensor::
   Factors incumbent = als.warm_start(frozen);
   if (!frozen.shown) start = pack(incumbent);
   const bool is_zero = context.team.agree(hadamard(incumbent.grams).trace() == 0);
-  // Without its faint rows it is of a load, and seldom stays.
-  const Care care = incumbent.faint[1] ? Care::kFinal : Care::kCoarse;
+  // The model of before a load seldom stays.
+  const double loaded = 1 + context.settings.search->effort.growth_of_a_load;
+  const bool is_load = context.team.agree(als.energy() > loaded * summary_.energy);
+  const Care care = is_load ? Care::kCoarse : Care::kFinal;
   const Als::Gains gains = is_zero ? Als::Gains() : als.sweep_every_label(incumbent, care);
   effort_.swept = gains.of_others;
   if (!summary_.accounts.trusted() && !is_unsearched(summary_) &&

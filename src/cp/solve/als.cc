@@ -181,14 +181,15 @@ double Als::faint_below(int mode) const {
 bool Als::may_be_faint(int mode) const { return faint_ > 0 && mode + 2 < layout_.modes(); }
 
 // A member's part of a row is left out if it is very faint. Even if the parts of all members that
-// are lost were to add up in the same rows, they would be worth a small share of the energy.
+// are lost were to add up in the same rows, they would be worth a small share of the energy. A
+// source with one cell may be a new client of a large service, so mode 0 has no floor.
 Floor Als::floor(const PerMode& grams, int mode, Care care) const {
+  if (mode == 0) return {};
   const double members = layout_.team().size();
   const double rows = layout_.cells().labels(mode).size() + 1;
   const double most = (care == Care::kCoarse ? kMostTrimmedIfCoarse : kMostTrimmed) * unit();
-  Floor floor{.energy = std::min(kTrimmedShare * energy_ / (members * members * rows), most)};
-  std::ranges::transform(grams, std::back_inserter(floor.scales), inverse_norms);
-  return floor;
+  const double energy = std::min(kTrimmedShare * energy_ / (members * members * rows), most);
+  return Floor::of(grams, care == Care::kFinal ? 0 : energy, unit());
 }
 
 Factors Als::zeros(int width) const {
@@ -264,8 +265,7 @@ tensor::Solved Als::solve_core(Factors& factors, int mode, bool first, Restraint
   return solver(factors.grams, mode, restraint).solve(sums, own);
 }
 
-// A source with one cell may be a new client of a large service, so mode 0 has no floor. Such a
-// mode is never the first of a whole sweep, so this gives no `inner_before`.
+// Such a mode is never the first of a whole sweep, so this gives no `inner_before`.
 tensor::Solved Als::solve_every_label(Factors& factors, int mode, Care care) const {
   Shards& rows = factors.rows;
   const Eigen::VectorXd weights = hadamard(factors.grams, mode).diagonal();
@@ -279,15 +279,12 @@ tensor::Solved Als::solve_every_label(Factors& factors, int mode, Care care) con
   };
   std::optional<Faint> left = std::exchange(factors.faint[mode], {});
   if (mode == 0 || (left && left->is_rough)) left.reset();
+  std::optional<tensor::LabelSet> wanted;
   if (left) {
-    tensor::LabelSet wanted = left->rows.take_above(weights, kMostLeft * unit()).named();
-    for (const tensor::Index label : rows.core[mode]->labels().indexes()) wanted.insert(label);
-    layout_.mttkrp(rows, mode, std::move(wanted), solve_slab);
-  } else if (mode == 0 || care == Care::kFinal) {
-    layout_.mttkrp(rows, mode, solve_slab);
-  } else {
-    layout_.mttkrp(rows, mode, floor(factors.grams, mode, care), solve_slab);
+    wanted = left->rows.take_above(weights, kMostLeft * unit()).named();
+    for (const tensor::Index label : rows.core[mode]->labels().indexes()) wanted->insert(label);
   }
+  layout_.mttkrp(rows, mode, floor(factors.grams, mode, care), std::move(wanted), solve_slab);
   if (mode == 0 && care == Care::kFinal) sorter.widen(settings_.update->least_peer * unit());
   solved.gram = sorter.finish(mode, rows);
   Faint& faint = factors.faint[mode].emplace(std::move(sorter).faint());
@@ -310,7 +307,8 @@ Als::Gains Als::solve(Factors& factors, std::span<const int> order, Restraint re
     const bool first = mode == order.front();
     std::optional<Faint>& faint = factors.faint[mode];
     // Rounds keep the faint rows of later modes well enough to tell when one has become strong.
-    const bool widens = every_label && may_be_faint(mode) && (mode == 0 || !faint || every_label == Care::kFinal);
+    const bool widens =
+        every_label && may_be_faint(mode) && (mode == 0 || !faint || every_label == Care::kFinal);
     if (!every_label) faint.reset();
     tensor::Solved solved = widens ? solve_every_label(factors, mode, *every_label)
                                    : solve_core(factors, mode, first, restraint, passes);

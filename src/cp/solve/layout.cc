@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cp/algebra.h"
 #include "cp/solve/row_ops.h"
 
 namespace tidecp::cp {
@@ -46,6 +45,15 @@ Eigen::VectorXd weights_of(const Floor& floor, int mode) {
   return weights;
 }
 
+// Zeroes a tenth of what a solver would drop from a row, were all members' parts to add up in it.
+void drop_slight(Matrix& sums, const Floor& floor, int mode, double members) {
+  constexpr float kStricter = 0.1;
+  tensor::Negligible slight = negligible(weights_of(floor, mode), floor.unit / (members * members));
+  slight.share *= kStricter;
+  slight.never *= kStricter;
+  tensor::sparsify(sums, slight);
+}
+
 // There is at least one slab. If there are more, their labels ascend.
 Sums joined(std::vector<Sums> slabs) {
   if (slabs.size() == 1) return std::move(slabs[0]);
@@ -61,6 +69,12 @@ Sums joined(std::vector<Sums> slabs) {
 }
 
 }  // namespace
+
+Floor Floor::of(const PerMode& grams, double energy, double unit) {
+  Floor floor{.energy = energy, .unit = unit};
+  std::ranges::transform(grams, std::back_inserter(floor.scales), inverse_norms);
+  return floor;
+}
 
 Layout::Layout(Context context, tensor::Cells cells, size_t slab_bytes, Rider* rider)
     : team_(context.team),
@@ -346,38 +360,31 @@ void Layout::mttkrp(Shards& rows, int mode, Matrix& out, tensor::Sweep* sweep) c
   sum(std::move(terms), mode).unpack(rows.core[mode].get(), out);
 }
 
-void Layout::mttkrp(Shards& rows, int mode, SlabVisitor visitor) const {
-  sum_slabs(rows, mode, LabelSet::all(cells_.labels(mode).size()), nullptr, visitor);
+// The labels of cells() that are in their owners' sets. Those travel as rows of one column.
+LabelSet Layout::from_owners(LabelSet own, int mode) const {
+  if (alone()) return own;
+  Shards marks{std::vector<Matrix>(modes())};
+  marks.own[mode].reset(own.size() + 1, 1);
+  for (size_t i = 0; i + 1 < marks.own[mode].rows(); ++i) marks.own[mode](i, 0) = 1;
+  marks.core.set(mode, std::move(own));
+  share(marks, mode);
+  return marks.copies.forget(mode);
 }
 
-void Layout::mttkrp(Shards& rows, int mode, const Floor& floor, SlabVisitor visitor) const {
+void Layout::mttkrp(Shards& rows, int mode, const Floor& floor, std::optional<LabelSet> wanted,
+                    SlabVisitor visitor) const {
   if (!alone()) rows.copies.forget(mode);
   const size_t all = cells_.labels(mode).size();
-  const bool many = all > slab_rows(mode, rows.own[0].cols());
-  sum_slabs(rows, mode, many ? reached(rows, cells_, mode, floor) : LabelSet::all(all), &floor,
-            visitor);
-}
-
-// The owners' wishes travel as rows of one column.
-void Layout::mttkrp(Shards& rows, int mode, LabelSet wanted, SlabVisitor visitor) const {
-  if (!alone()) {
-    Shards marks{std::vector<Matrix>(modes())};
-    marks.own[mode].reset(wanted.size() + 1, 1);
-    for (size_t i = 0; i + 1 < marks.own[mode].rows(); ++i) marks.own[mode](i, 0) = 1;
-    marks.core.set(mode, std::move(wanted));
-    share(marks, mode);
-    wanted = marks.copies.forget(mode);
-  }
-  sum_slabs(rows, mode, wanted, nullptr, visitor);
-}
-
-void Layout::sum_slabs(Shards& rows, int mode, const LabelSet& labels, const Floor* floor,
-                       SlabVisitor visitor) const {
-  if (!alone()) rows.copies.forget(mode);
+  const bool many = floor.energy > 0 && all > slab_rows(mode, rows.own[0].cols());
+  const LabelSet labels = wanted ? from_owners(*std::move(wanted), mode)
+                          : many ? reached(rows, cells_, mode, floor)
+                                 : LabelSet::all(all);
   Junction::Terms terms;
   local_slabs(rows, cells_, mode, labels, [&](Matrix& sums, const Subset* slab) {
-    if (floor != nullptr) drop_faint(sums, weights_of(*floor, mode), floor->energy);
-    alone() ? visitor(sums, slab) : junctions_[0].pack(sums, mode, terms, slab);
+    if (floor.energy > 0) drop_faint(sums, weights_of(floor, mode), floor.energy);
+    if (alone()) return visitor(sums, slab);
+    if (floor.unit > 0) drop_slight(sums, floor, mode, team_.size());
+    junctions_[0].pack(sums, mode, terms, slab);
   });
   if (!alone()) for_each_slab(sum(std::move(terms), mode), visitor);
 }

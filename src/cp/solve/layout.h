@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "cp/algebra.h"
 #include "cp/model.h"
 #include "cp/solve/junction.h"
 #include "tensor/cells/cells.h"
@@ -24,6 +25,9 @@ struct Shards {
 struct Floor {
   std::vector<Eigen::VectorXd> scales;
   double energy = 0;
+  double unit = 0;  // Of energy, as in sparsify(). If given, slight entries are not sent.
+
+  static Floor of(const PerMode& grams, double energy, double unit = 0);
 };
 
 // An MTTKRP of one mode. With no rows it is all zeros.
@@ -88,12 +92,10 @@ class Layout {
   void mttkrp(Shards& rows, int mode, tensor::Matrix& out, tensor::Sweep* sweep = nullptr) const;
 
   // The same for all of this member's own labels, in the core or not, of a mode before the last
-  // two. The sums of those in no slab are zeros.
-  void mttkrp(Shards& rows, int mode, SlabVisitor visitor) const;
-  // So are those that would be faint,
-  void mttkrp(Shards& rows, int mode, const Floor& floor, SlabVisitor visitor) const;
-  // or all but those of the `wanted` labels.
-  void mttkrp(Shards& rows, int mode, tensor::LabelSet wanted, SlabVisitor visitor) const;
+  // two, or only for the `wanted` ones. The sums of those in no slab are zeros, and so are those
+  // that would be faint.
+  void mttkrp(Shards& rows, int mode, const Floor& floor, std::optional<tensor::LabelSet> wanted,
+              SlabVisitor visitor) const;
 
   // Local: the MTTKRP of only `some` of this member's cells, which have the labels of cells().
   Sums own_mttkrp(const Shards& rows, const tensor::Cells& some, int mode) const;
@@ -128,8 +130,7 @@ class Layout {
                     const tensor::Subset* slab, tensor::Matrix& out, tensor::Sweep* sweep) const;
   void local_slabs(const Shards& rows, const tensor::Cells& some, int mode,
                    const tensor::LabelSet& labels, SlabVisitor visitor) const;
-  void sum_slabs(Shards& rows, int mode, const tensor::LabelSet& labels, const Floor* floor,
-                 SlabVisitor visitor) const;
+  tensor::LabelSet from_owners(tensor::LabelSet own, int mode) const;
   void add(Sums sums, Addend& addend) const;
   PackedRows sum(Junction::Terms terms, int mode) const;
 

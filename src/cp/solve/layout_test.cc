@@ -71,7 +71,7 @@ void compare_core_with_whole(Team& team) {
     core.core.set(mode, tensor::LabelSet::nonzero(rows.own[mode]));
     core.own[mode] = packed(slabs, rows, mode).unpacked(core.core[mode].get());
   }
-  const Floor none{std::vector<Eigen::VectorXd>(4, Eigen::VectorXd::Ones(5))};
+  const Floor low{std::vector<Eigen::VectorXd>(4, Eigen::VectorXd::Ones(5)), 1e-20, 1e-12};
   for (int mode = 0; mode < slabs.modes(); ++mode) {
     als.layout().share(rows);
     slabs.share(core);
@@ -84,21 +84,22 @@ void compare_core_with_whole(Team& team) {
     expect_near(found, all.unpacked(core.core[mode].get()));
     if (!core.core[mode]) continue;
 
-    const auto sums_with = [&](auto... choice) {
+    const auto sums_with = [&](const Floor& floor, std::optional<tensor::LabelSet> wanted) {
       PackedRows every(expected.rows(), expected.cols());
-      slabs.mttkrp(core, mode, choice..., [&](Matrix& sums, const tensor::Subset* slab) {
-        EXPECT_LT(sums.rows(), 150);
-        every.add(sums, slab);
-      });
+      slabs.mttkrp(core, mode, floor, std::move(wanted),
+                   [&](Matrix& sums, const tensor::Subset* slab) {
+                     EXPECT_LT(sums.rows(), 150);
+                     every.add(sums, slab);
+                   });
       return every.unpacked(nullptr);
     };
-    expect_near(sums_with(), expected);
-    if (mode == 1) expect_near(sums_with(none), expected);
+    expect_near(sums_with({}, {}), expected);
+    if (mode == 1) expect_near(sums_with(low, {}), expected);
     const auto is_wanted = [](size_t i) { return i % 5 < 2; };
     for (size_t i = 0; i < expected.rows(); ++i) {
       if (!is_wanted(i)) std::ranges::fill(expected.row(i), 0);
     }
-    expect_near(sums_with(tensor::LabelSet::where(expected.rows(), is_wanted)), expected);
+    expect_near(sums_with({}, tensor::LabelSet::where(expected.rows(), is_wanted)), expected);
   }
 }
 

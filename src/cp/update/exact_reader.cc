@@ -97,8 +97,7 @@ ModeSums ExactReader::sum(int mode, Shards& rows, std::span<const OpenBin> bins,
   if (mode == time) return sum_time(rows, bins);
   // The parts that all members leave out may belong to one row.
   const double members = layout().team().size();
-  Floor floor{.energy = least_ / (members * members)};
-  std::ranges::transform(grams, std::back_inserter(floor.scales), inverse_norms);
+  Floor floor = Floor::of(grams, least_ / (members * members));
 
   ModeSums sums{std::vector<ModeSums::OfBin>(bins.size())};
   std::vector<Layout::Addend> addends;

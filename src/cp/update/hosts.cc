@@ -56,8 +56,7 @@ class Comparison {
         (slab != nullptr ? slab->labels() : LabelSet::all(keys.size())).indexes();
     Indexes places;
     for (tensor::Index i = 0; i < labels.size(); ++i) {
-      if (strong.contains(i) || audible.contains(labels[i]))
-        places.push_back(i);
+      if (strong.contains(i) || audible.contains(labels[i])) places.push_back(i);
     }
     const size_t most = kPieceBytes / (sizeof(float) * std::max(sums.stride(), Matrix::kPadding));
     Matrix piece;
@@ -171,12 +170,49 @@ class Rows {
       Matrix sums;
       layout_.mttkrp(rows_, mode, sums);
       compare(sums, nullptr);
-    } else if (mode == 0 || owes_rows(model)) {
-      layout_.mttkrp(rows_, mode, compare);
+    } else if (mode == 0) {
+      layout_.mttkrp(rows_, mode, {}, std::nullopt, compare);
     } else {
-      layout_.mttkrp(rows_, mode, audible_[mode], compare);
+      const Summary& summary = model.summary;
+      const Floor none = Floor::of(unflattened(summary.grams, summary.ids.size()), 0,
+                                   unit_energy(summary.energy, summary.nonzeros));
+      layout_.mttkrp(rows_, mode, none,
+                     owes_rows(model) ? std::nullopt : std::optional(audible_[mode]), compare);
     }
     return comparison.finish();
+  }
+
+  // The destinations that would lag without the sources that nobody reads, of which the layout has
+  // one in `apart`. Such hosts hold little but each other's entries, so their rows soon swing.
+  Lag leaks(const Model& model, double apart) {
+    const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
+    const OwnRows sources(layout_, model, 0);
+    std::array<Matrix, 2> sums;
+    for (size_t i = 0; i < sums.size(); ++i) {
+      sources.read_into(rows_, i * policy_.least_read * unit);
+      layout_.share(rows_, 0);
+      layout_.mttkrp(rows_, 1, sums[i]);
+      layout_.share(rows_, 1);
+    }
+    subtract(sums[0], sums[1], sums[0]);
+    const Small normal = hadamard(unflattened(model.summary.grams, model.summary.ids.size()), 1);
+    const auto energy = [](const Matrix& rows, size_t i, const Eigen::VectorXd& weights) {
+      return Eigen::VectorXf::Map(rows.row(i).data(), rows.cols())
+          .cast<double>()
+          .cwiseAbs2()
+          .dot(weights);
+    };
+    const Eigen::VectorXd of_rows = normal.diagonal();
+    const Eigen::VectorXd of_sums = apart * apart * inverse_diagonal(normal);
+    std::array<double, 2> counts{};
+    for (size_t i = 0; i < sums[0].rows(); ++i) {
+      const double held = energy(rows_.own[1], i, of_rows);
+      if (held < policy_.least_read * unit) continue;
+      ++counts[0];
+      counts[1] += energy(sums[0], i, of_sums) > policy_.lag * policy_.lag * held;
+    }
+    context_.team.sum(counts);
+    return {counts[0], counts[1]};
   }
 
  private:
@@ -186,8 +222,8 @@ class Rows {
     const OwnRows own(layout_, model, mode);
     std::vector<float> energies(own.keys().size());
     for (size_t i = 0; i < energies.size(); ++i) energies[i] = own.energy(i);
-    const double least =
-        widened(std::move(energies), policy_.least_peer * unit_energy(summary.energy, summary.nonzeros));
+    const double least = widened(
+        std::move(energies), policy_.least_peer * unit_energy(summary.energy, summary.nonzeros));
     audible_[mode] = LabelSet::where(own.keys().size(), [&](size_t i) {
       return own.energy(i) > least || mode + 2 >= layout_.modes();
     });
@@ -201,10 +237,15 @@ class Rows {
   std::array<LabelSet, kMaxModes> audible_;  // The own labels whose rows may come to matter.
 };
 
+struct Sample {
+  Lag sources;
+  Lag leaks;
+};
+
 // Judges about one source in `apart`. They lie in a few narrow ranges of positions on each member,
 // and so in few pages of a file.
-Lag sample_sources(Context context, Model model, const tensor::Cells& all, double apart,
-                   uint64_t seed) {
+Sample sample_sources(Context context, Model model, const tensor::Cells& all, double apart,
+                      uint64_t seed) {
   const uint64_t ranges = 2 * context.team.size();
   // A loud source may have a large share of all cells, and counts no more than any other.
   const Settled::Pointer settled =
@@ -214,7 +255,10 @@ Lag sample_sources(Context context, Model model, const tensor::Cells& all, doubl
            (settled->at(0, i) & kLoud) == 0;
   }));
   const Layout layout(context, all.among({&drawn}).narrowed());
-  return Rows(context, layout, model).solve(0, model);
+  Rows rows(context, layout, model);
+  const Lag leaks = rows.leaks(model, apart);
+  rows.update(model, 0);
+  return {rows.solve(0, model), leaks};
 }
 
 }  // namespace
@@ -279,15 +323,18 @@ Model check_hosts(Context context, Model model, const tensor::Cells& all) {
     const double apart =
         std::max({model.upkeep.read_sources / policy.sampled_rows, policy.least_apart,
                   model.summary.nonzeros / (policy.most_sampled_cells * context.team.size())});
-    const Lag first = sample_sources(context, model, all, apart, seed);
-    model.upkeep.read_sources = apart * first.read;
-    if (context.team.is_root())
-      spdlog::debug("of {} sampled sources, {} lagged, and loud ones have drifted by {:.3f}",
-                    first.read, first.lagging, model.upkeep.loud_drift);
-    if (!first.is_common(context.settings) ||
-        !sample_sources(context, model, all, apart / policy.closer, mix(seed))
-             .is_common(context.settings))
-      return model;
+    const Sample first = sample_sources(context, model, all, apart, seed);
+    model.upkeep.read_sources = apart * first.sources.read;
+    if (context.team.is_root()) {
+      spdlog::debug("of {} sampled sources, {} lagged, and {} of {} destinations leak",
+                    first.sources.read, first.sources.lagging, first.leaks.lagging,
+                    first.leaks.read);
+    }
+    const auto is_common = [&](const Lag& lag) { return lag.is_common(context.settings); };
+    if (!is_common(first.sources) && !is_common(first.leaks)) return model;
+    const Sample second = sample_sources(context, model, all, apart / policy.closer, mix(seed));
+    model.upkeep.has_lagged |= is_common(second.leaks);
+    if (!is_common(second.sources) && !is_common(second.leaks)) return model;
   }
   return solve_hosts(context, std::move(model), all);
 }

@@ -265,8 +265,8 @@ Model ready_for_rounds(Context context, Model swept, const Model& frozen, const 
                   .calm = frozen.upkeep.calm,
                   .calm_when_read = frozen.upkeep.calm_when_read};
   // With three modes it ends with the sources, whose sample says nothing of the others.
-  const bool may_be_off = frozen.upkeep.has_lagged || context.settings.modes == kMinModes;
-  swept = (may_be_off ? solve_hosts : check_hosts)(context, std::move(swept), all);
+  swept = context.settings.modes == kMinModes ? solve_hosts(context, std::move(swept), all)
+                                              : check_hosts(context, std::move(swept), all);
   const Model summed = flush_round(context, swept, none, reading,
                                    {most_waiting(*context.settings.update, swept), 1, 0});
   swept.open = summed.open;
