@@ -6,3 +6,36 @@ No run of 0.8.0 held more than 9 billion nonzeros, or 190 million on a machine. 
 
 1. **Does a machine of four cores, 16 GB and 25 GB of disk hold 625 million cells, and what do its load, its saves and its refresh then cost?** One machine cannot show this beside real links and real neighbours. A quarter of the machines with a quarter of the tensor is the least that can, and it also has the 8 billion cells at which a refresh took 163 s. This runs first, so that the work on speed aims at the right things.
 2. **How long do 48 machines take to load 30 billion nonzeros, how fresh is the feed through a refresh, an hour's end and an expiry, and what do the machines wait for?** That runs once the work has landed.
+
+## A quarter of it, before the work
+
+Twelve machines of 4 virtual cores and 16 GB, in three zones with TLS, loaded `--window 7500M --seed 270202` with b3043d74. Their hosts took 6% of the median one's time, and at most 9%, which is far less than in earlier runs. It is one run, of 35 core-hours.
+
+**A machine holds its share easily.** With 660 million cells it had at most 7 GB of memory and 10 GB of disk in use.
+
+**The load was quick, and its last refresh never ended.** All 11.2 billion entries were acknowledged after 879 s, or 1.06M a second for each machine. That included refreshes of 29 s at 0.5 billion cells and 79 s at 2.5 billion. A node sent 64 bytes for each entry, and machines were idle for 29% of the time. We stopped the last refresh, at 7.9 billion cells, after 12 minutes.
+
+| Phase of the load | Runs | Half done, ms | 90% | The last | Computing | Disk | Waiting for other nodes | Own work of the busiest and the median node, ms |
+|---|---|---|---|---|---|---|---|---|
+| Waiting for the next step | 1,136 | 289 | 297 | 301 | 0% | 0% | 97% | 3, 0 |
+| Delivery | 953 | 352 | 428 | 486 | 22% | 0% | 62% | 231, 85 |
+| Apply | 953 | 127 | 243 | 318 | 55% | 2% | 0% | 238, 129 |
+| A save, or a part of one | 44 | 11,896 | 11,919 | 11,929 | 37% | 1% | 61% | 7,368, 4,389 |
+| A quick survey | 317 | 700 | 723 | 742 | 44% | 0% | 54% | 550, 301 |
+| A rebalance | 175 | 563 | 609 | 619 | 29% | 0% | 64% | 390, 157 |
+
+What we had planned to mend was not the worst. We had expected the root's lone search, which took 1.3 s here. The log showed these:
+
+- **The core was too coarse to clear anything.** It had 666,000 cells and a grain of 0.44, so the rules of the 2% sent the search to all cells, for 272 s, then 135 s, and then again. No test on one machine is large enough to come here.
+- **Other work took a third of the processor** while the version waited: a survey of beacons for 111 s, a full survey for 306 s, and searches for patterns for 187 and 56 s.
+- **Nodes were called slow a dozen times in that refresh,** and shed tiles that could not shorten it.
+
+We then restarted all nodes on the same folders with 57b9555e, which has the first mends of the core and the pace. The refresh took 135 s: 31 until the core was searched, 60 for its lift, and 44 for the hosts.
+
+A feed of 1.5M entries/s with 400 readers followed, for 240 s around an hour's end. That is four times the full size's rate for each node. It passed its audit, with no refusal, a p50 of 0.61 s and **a p99 of 4.4 s.** The expiry's refresh took 188 s beside it, and no version waited for that. Three events made the p99:
+
+| Event | Rounds were held for |
+|---|---|
+| The first large apply after the restart | 3.3 s |
+| Two applies as the closed hour's save began | 1.4 and 1.0 s |
+| Joining a flush in which 1.6M of 2.6M destinations lagged | 3.1 s, and 1 s to stage it |
