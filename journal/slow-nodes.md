@@ -57,3 +57,22 @@ We did not build two other options. If such work counted on no node, nothing wou
 The price is one more field in a report. A root of 0.7.0 does not send it, and is judged as before. At 8,000 a step takes 1.6 s, which is about a whole window. That is the likely cause of what is left, and we did not trace it.
 
 The tests are `Stalls.OfTwoWorkersThatAreStarvedAlikeNeitherIsCalledSlow` and `Stalls.AWorkerThatIsFarSlowerThanItsOnlyPeerTheRootIsCalledSlow`.
+
+## Held up, and not merely waiting
+
+Shedding is gone, since [shares follow speed](shares-by-speed.md). The bars remain, and they still cost loads their refreshes. On 48 machines one that answered late was left out three times in one load.
+The rules weighed a bar against the time since the last version, but a load puts versions off by itself. So any refresh that outlasted the price of a bar lost its latest machine, and began again.
+
+The leader now counts only the time for which the workers are *held up*. Each second adds one, and each second of the median worker's own work takes eight off, down to zero. On real machines that worker computes for a fifth to a half of a load, so the count stays at zero. All four rules for slowness go by it.
+
+| Case | Before | Now |
+|---|---|---|
+| Five simulated nodes in a long refresh, of which one answers 250 ms late (`Stalls.ALongRefreshKeepsANodeThatAnswersLate`) | Left out | It stays |
+| A node at a third of the speed ends a load's refresh alone (`ANodeThatIsThreeTimesSlowerMayEndALoadsRefreshAlone`) | Left out, also in a real run with even shares | It stays |
+| Late, pausing or far slower nodes under a feed (`HalfBroken`, `Traps`) | Left out | The same, within the same limits |
+
+We did not give smaller clusters the patience of those above 256 nodes, which put a bar off by up to ten minutes. It only moves the loss, and from the middle of a load into its refresh.
+
+A node is taken back only after a version, as before, so its return repeats little. The price is that a node which halves the pace of a load, by lateness alone, stays until the load is published.
+
+With shedding went the rule that the third shedding in ten minutes is a bar. `Stalls.NoneOfManyWorkersThatAreStarvedAlikeIsLeftOut` starves 2 to 9 workers alike, with steps of up to 1.6 s, and neither the root nor any other is left out.

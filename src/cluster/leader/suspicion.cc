@@ -245,8 +245,8 @@ void Suspicion::watch_stall(const Reports& reports, std::span<const NodeId> work
   if (!is_overdue && !relapsed) return;
   // The others would do again all that they have done since the last version.
   const Lead whole = find_lead(stall_->at_start, reports, workers, tiles);
-  if (whole.node != node || whole.most - whole.usual <= whole.usual + rebuilding_time_(node))
-    return;
+  const Duration lost = held_up(whole.most - whole.usual, now);
+  if (whole.node != node || lost <= whole.usual + rebuilding_time_(node)) return;
   bar(node, "keeps all others waiting", now);
   if (relapsed) return;
   stall_barred_at_ = now;

@@ -114,6 +114,14 @@ TEST_F(SuspicionTest, ALoadIsHeldUpOnlyWhileMostWorkersGetLittleDone) {
   EXPECT_GT(suspicion_.held_up(awaited_, now_), 20s);
 }
 
+TEST_F(SuspicionTest, ANodeThatIsThreeTimesSlowerMayEndALoadsRefreshAlone) {
+  rebuilding_ = 10s;
+  pass(300, true,
+       [](NodeId node, Report& report) { report.team_work_time += node == 1 ? 900ms : 300ms; });
+  pass(40, true, [](NodeId node, Report& report) { report.team_work_time += node == 1 ? 1s : 0s; });
+  EXPECT_TRUE(barred().empty());
+}
+
 TEST_F(SuspicionTest, ANodeThatMakesRoundsLongIsBarredUnlessItHasMoreEntries) {
   expect_only_node_1_is_slow([](NodeId node, Report& report) {
     report.busy_time += node < 2 ? 900ms : 10ms;
