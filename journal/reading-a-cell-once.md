@@ -37,6 +37,8 @@ A search that a fast feed has started, and that closes an hour, leaves the open 
 | Attacks in the first 20 and 1,000, of 84 | 14 and 82, 17 and 83 | The same |
 | Bytes kept for each cell | 1.77, 1.74 | 1.80, 1.77 |
 
+The benchmark at the top then gave 178 ns for patterns, against 346, and 247 for surveys, against 292. That is one run of each on a busy machine, and the later one has other changes too, by which all stages together fell by 15%.
+
 ## What stays: a small batch in a tensor that has lost no hour
 
 There a late row has all hours read again, so that the list is exactly that of one load, and any row has the open hour read. After 100 rows that is 14.7 MB among eight nodes with 1.7M cells.

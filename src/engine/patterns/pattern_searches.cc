@@ -16,7 +16,7 @@ using patterns::Detector;
 constexpr double kMemoryShare = 0.5;
 constexpr double kLeastBytes = 8 << 20;
 
-// About 20 MB, and thirty times what a worker of the largest benchmark gets between searches.
+// About 50 MB, and thirty times what a worker of the largest benchmark gets between searches.
 constexpr size_t kMostLatePieces = 2 << 20;
 
 bool record(const Attempt& attempt, const Detector::Result& before, const Detector::Result& after) {
@@ -86,7 +86,11 @@ void PatternSearches::note_changes(const tensor::Cells& changes) {
   }
   const tensor::Cells more(changes.values(), changes.labels(), std::move(late));
   late_pieces_ += more.pieces();
-  late_pieces_ <= kMostLatePieces ? late_.push(more) : void(late_ = {});
+  if (late_pieces_ > kMostLatePieces) {
+    late_ = {};
+  } else if (!more.empty()) {
+    late_.push(more.narrowed());  // It must not keep the labels that the store sheds.
+  }
 }
 
 bool PatternSearches::before_round(const Step& /*step*/) {

@@ -203,8 +203,8 @@ class Bench {
   const generator::Stream stream_;
   const size_t workers_;
   const size_t residents_;
-  // The nodes of a large cluster are small, and give surveys the least memory.
-  const Terms terms_{.memory_bytes = workers_ > 16 ? 32 << 20 : UINT64_MAX};
+  // The nodes of a large cluster are small, and give surveys the least memory. Others have 4 GB.
+  const Terms terms_{.memory_bytes = workers_ > 16 ? 32U << 20 : 400U << 20};
   const std::unique_ptr<generator::Script> proxy_script_;
   std::vector<Position> cuts_{0};  // Where each tile starts. They go to the members in turn.
   std::barrier<> meeting_;

@@ -65,17 +65,20 @@ void for_each_known(const FibreReader& reader, std::span<const Key> destinations
 // Calls visit(bundle, fibre, sum) for the fibres to those destinations.
 template <class Sum, class Visit>
 ByHost<Sum> read(const FibreReader& reader, std::span<const Key> destinations, Visit visit) {
-  std::vector<ByHost<Sum>> by_slot(thread_count());
+  std::vector<absl::flat_hash_map<Index, Sum>> by_slot(thread_count());
   reader.read_destinations(destinations, std::nullopt, [&](int slot, const Bundle& bundle) {
-    for (const Fibre& it : bundle.fibres)
-      visit(bundle, it, by_slot[slot].values[bundle.host_of(it)]);
+    for (const Fibre& it : bundle.fibres) visit(bundle, it, by_slot[slot][it.host]);
   });
   ByHost<Sum> all;
-  for (ByHost<Sum>& part : by_slot) all.add(std::exchange(part, {}));
+  for (auto& part : by_slot) {
+    for (const auto& [host, sum] : std::exchange(part, {}))
+      all.values[reader.labels[kDst][host]].add(sum);
+  }
   return all;
 }
 
 struct Reading {
+  Calls of_circle_0;  // Nearly all are, and a look into `counts` costs a cache miss.
   TargetCounts counts;
   uint64_t steady = 0;
   uint64_t hopeless = 0;
@@ -84,6 +87,8 @@ struct Reading {
 
   void add(const Reading& other) {
     counts.add(other.counts);
+    if (other.of_circle_0.steady + other.of_circle_0.strangers > 0)
+      counts.by_circle[0].add(other.of_circle_0);
     steady += other.steady;
     hopeless += other.hopeless;
     kept += other.kept;
@@ -218,8 +223,11 @@ ByHost<TargetCounts> BeaconSurvey::count(const FibreReader& reader, CallerCounte
   auto readings =
       read<Reading>(reader, unknown, [&](const Bundle& bundle, const Fibre& it, Reading& sum) {
         const std::optional<Timer> timer = timer_of(it, reader.terms.bin_seconds);
-        sum.counts.by_circle[reader.terms.circle_of_caller(bundle.source, bundle.host_of(it))].add(
-            Calls::of(timer));
+        const uint64_t circle =
+            reader.terms.circle_of_caller(bundle.source) == 0
+                ? 0
+                : reader.terms.circle_of_caller(bundle.source, bundle.host_of(it));
+        (circle == 0 ? sum.of_circle_0 : sum.counts.by_circle[circle]).add(Calls::of(timer));
         timer ? ++sum.steady : sum.hopeless += callers.is_hopeless(it);
         if (!timer || sum.kept >= kMostKeptCallers || kept >= room) return;
         ++kept;

@@ -7,7 +7,7 @@
 namespace tidecp::findings {
 namespace {
 
-// A source is read once in each of its turns, and sends a part of its blocks.
+// In each of its turns a source sends a part of its blocks, and only the cells of those are read.
 struct Schedule {
   struct Span {
     uint64_t first = 0;  // It may wrap around.
@@ -82,16 +82,25 @@ std::vector<std::vector<Aim>> wide_aims(Team& team, const FibreReader& reader,
       const uint64_t own_turn = (turn + schedule.turns - span.first) % schedule.turns;
       const Part* const part = sources[i].part;
       if (part == nullptr || own_turn >= span.turns) continue;
-      reader.read_source(part->tiles, part->index, [&](int slot, const Bundle& bundle) {
+      const auto block_of = [&](Key host) { return hash(network_of(host), part->source.low); };
+      const auto send = [&](int slot, const Bundle& bundle) {
         by_slot[slot].resize(team.size());
         for (const Sighting& it : sightings_of(bundle, bundle.hosts(), reader.terms)) {
-          const uint64_t block = hash(network_of(it.host), part->source.low);
-          if (block % span.turns != own_turn) continue;
-          wire::Writer& writer = by_slot[slot][block / span.turns % team.size()];
+          wire::Writer& writer = by_slot[slot][block_of(it.host) / span.turns % team.size()];
           writer.varint(i);
           writer.put(it);
         }
-      });
+      };
+      if (span.turns == 1) {
+        reader.read_source(part->tiles, part->index, send);
+        continue;
+      }
+      const tensor::Labels& hosts = reader.labels[flows::kDst];
+      tensor::LabelSet wanted(hosts.size());
+      for (tensor::Index host = 0; host < hosts.size(); ++host) {
+        if (block_of(hosts[host]) % span.turns == own_turn) wanted.insert(host);
+      }
+      reader.read_destinations(wanted, nullptr, part->source, send);
     }
     std::vector<Bytes> outgoing(team.size());
     for (std::vector<wire::Writer>& writers : by_slot) {

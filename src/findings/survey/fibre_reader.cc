@@ -3,7 +3,6 @@
 #include "base/parallel.h"
 #include "findings/runs.h"
 #include "flows/unsure.h"
-#include "sealed/selection.h"
 
 namespace tidecp::findings {
 
@@ -161,9 +160,14 @@ uint64_t FibreReader::least_cells(size_t tile, Key source) const {
 
 void FibreReader::read_destinations(std::span<const Key> destinations, std::optional<Key> source,
                                     SlotVisitor visitor) const {
-  const tensor::LabelSet wanted = set_of(kDst, destinations);
-  if (wanted.size() == 0) return;
+  if (destinations.empty()) return;
   const flows::KeyRanges keys(runs_of(destinations));
+  read_destinations(set_of(kDst, destinations), &keys, source, visitor);
+}
+
+void FibreReader::read_destinations(const tensor::LabelSet& wanted, const flows::KeyRanges* keys,
+                                    std::optional<Key> source, SlotVisitor visitor) const {
+  if (wanted.size() == 0) return;
   const Range range = source ? slice_of(*source) : Range();
   std::map<const tensor::Binding*, tensor::Selection::InFile> in_files;
   std::vector<const tensor::Binding*> bindings;
@@ -183,9 +187,9 @@ void FibreReader::read_destinations(std::span<const Key> destinations, std::opti
     if (numbers.size() == 0) return;
     // So many would name most pages, and the index would cost more than it saves.
     pages = bindings[i]->file()->pages_meeting(range);
-    if (numbers.size() > pages.size()) return;
+    if (keys == nullptr || numbers.size() > pages.size()) return;
     const sealed::Selection named(static_cast<const sealed::Reader&>(*bindings[i]->file()),
-                                  std::array{range}, {nullptr, &keys});
+                                  std::array{range}, {nullptr, keys});
     pages.assign(named.pages().begin(), named.pages().end());
   });
   parallel_for(store.tiles().size(), [&](size_t i, int slot) {

@@ -5,6 +5,7 @@
 #include "findings/rules/track.h"
 #include "findings/survey/fibre_joiner.h"
 #include "flows/schema.h"
+#include "sealed/selection.h"
 #include "tensor/cells/walk.h"
 #include "tensor/store/cell_store.h"
 
@@ -47,6 +48,10 @@ class FibreReader {
   // Likewise the fibres to some destinations, of one source or of all.
   void read_destinations(std::span<const Key> destinations, std::optional<Key> source,
                          SlotVisitor visitor) const;
+
+  // The same for very many destinations. `keys` are theirs, if the files' indexes are to help.
+  void read_destinations(const tensor::LabelSet& wanted, const flows::KeyRanges* keys,
+                         std::optional<Key> source, SlotVisitor visitor) const;
 
   // The places of the tiles that may have some of a source's cells.
   std::vector<size_t> tiles_of(Key source) const;
