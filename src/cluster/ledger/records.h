@@ -76,6 +76,6 @@ using Record =
                  RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
                  Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
                  RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks, ClaimSensor, StampSensors,
-                 Convert, RevisePatterns, BeginSession, EndSession, ConvertTo, PlanExpiry, Reweigh>;
+                 Convert, RevisePatterns, BeginSession, EndSession, ConvertTo, PlanExpiry, Reweigh, TakeOver, StepDown>;
 
 }  // namespace tidecp::ledger

@@ -182,10 +182,23 @@ void State::on(const Entry& entry, const Restore& restore) {
   review_catalog();
 }
 
-void State::on(const Entry& /*entry*/, const Promote& promote) {
+void State::on(const Entry& entry, const Promote& promote) {
+  if (trial.is_trial()) lineage.originals_urls.clear();
+  on(entry, TakeOver{promote.wall_seconds});
+}
+
+void State::on(const Entry& /*entry*/, const TakeOver& take_over) {
   if (!trial.is_trial()) return;
   trial.stage = TrialBook::Stage::kPromoted;
-  lineage.note_promotion(promote.wall_seconds);
+  lineage.note_promotion(take_over.wall_seconds);
+}
+
+// The later promotion wins, so one that undoes this step outlasts further calls.
+void State::on(const Entry& /*entry*/, const StepDown& step_down) {
+  if (trial.is_trial() || step_down.generation <= lineage.generation) return;
+  trial.stage = TrialBook::Stage::kTrial;
+  lineage.generation = step_down.generation;
+  lineage.originals_urls = {step_down.url};
 }
 
 }  // namespace tidecp::ledger

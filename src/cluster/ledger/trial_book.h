@@ -13,6 +13,17 @@ struct Promote {
   int64_t wall_seconds = 0;
 };
 
+// The same, for an original that did not answer. The leader then goes on calling it.
+struct TakeOver {
+  int64_t wall_seconds = 0;
+};
+
+// Makes the cluster a trial, since a relative has taken its place.
+struct StepDown {
+  uint64_t generation = 0;  // That relative's.
+  std::string url;
+};
+
 // The book of whether the cluster serves its original's clients. A restore, or a resume at other
 // addresses, makes it a *trial*, which serves only those who name it. See journal/trials.md.
 struct TrialBook {
