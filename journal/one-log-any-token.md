@@ -22,4 +22,4 @@ The first test of this failed for another cause. A batch with no rows claimed it
 A run with `--site` or `--site-map` lists the sensors once, and asks each further sensor for each log.
 
 - A run with neither flag does not look under `log.SITE`. That is another command, and there may be thousands of those.
-- A bound token that has a sensor of its own cannot see a log that was sent for its site under a shared `log`: by 0.8.0, or with a map that had a site which that sensor lacked.
+- A bound token that has a sensor of its own cannot see a log that was sent for its site under a shared `log` by 0.8.0.

@@ -18,4 +18,4 @@ Messages are alike if they have the same keys, or with no keys the same fields b
 
 **Test:** `test_copies_of_a_growing_log_may_end_at_any_byte`, in five formats and with lines of three shapes.
 
-**Open:** a copy that ends inside a log's very first line counts that row twice, since a cursor is found by its first row. `test_a_copy_may_end_in_the_first_line` is expected to fail.
+**The first line:** a copy that ended inside a log's very first line still counted that row twice, since a cursor is found by its first row. A file's only message is now held back until it has a line ending (`test_a_copy_may_end_in_the_first_line`). Storing it as unsure was not chosen, since that row would stay beside the right one for ever. A pipe's is sent, since it cannot come again.

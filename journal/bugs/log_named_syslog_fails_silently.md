@@ -11,3 +11,5 @@
 To demand proof that a file *is* Zeek's was not built. Its `stderr.log` and `conn-summary` are free text, so every folder of Zeek's would fail.
 
 **Test:** three tests in `tests/ingest/test_file_names.py`, which fail on 0.8.0.
+
+**Left over:** for Zeek's long connections only a table's header refuted the name, so a syslog named `open_conn.log` was still skipped. Both names now share one test of the first line (`test_a_syslog_is_read_although_its_name_is_that_of_long_connections`).

@@ -15,6 +15,6 @@ A poller with a fixed source port called every 4 s through two routers. 66 of 10
 | 0.3 s | 0.1 s | 96 | 64, and 58 unsure |
 | 0.02 s | 0 | 100 | 200 |
 
-The last rows are the cost. From 64 records in 5 s between two ports, nothing is paired: they are unsure if their router has had any other copy, and count otherwise.
+The last rows were the cost. From 32 records of a router in 5 s between two ports, nothing is paired. They counted unless their router had had a sure copy, and so did the other doubtful ones. Now a doubt that rests on another partition's record always makes a row unsure, and only a full table or an unreadable partition needs a router that has had copies. Each router also has slots of its own, since a late one pushed out all of the other's records and then saw no rival (`test_very_fast_calls_between_fixed_ports_count_once`). Such calls are then unsure at both routers. Letting one partition count was not built: a record at the edge of the crowd may have counted by pairing.
 
 **Tests:** `test_a_poller_with_a_fixed_port_loses_no_call` and `test_any_routers_store_no_less_than_one_of_them_alone` in `tests/kafka/test_kafka_routers.py`. The second passed with 72 seeds.

@@ -69,7 +69,8 @@ serve::Identity ClusterService::identity() {
                              .stage = state.trial.stage};
     const bool calls_original = ledger_.consensus().is_leader() &&
                                 env_.wall_seconds() < state.lineage.promoted_at() + kCallTime / 1s;
-    if (state.trial.is_trial() || calls_original) identity.originals_urls = state.lineage.originals_urls;
+    if (state.trial.is_trial() || calls_original)
+      identity.originals_urls = state.lineage.originals_urls;
     auto addresses =
         std::views::values(state.roster.members) | std::views::transform(&ledger::Member::address);
     if (!std::ranges::equal(addresses, addresses_)) {
@@ -139,7 +140,8 @@ bool ClusterService::step_down(const Lineage& heir, const ledger::StepDown& step
       throw Error(Code::kUnavailable, "the cluster can step down once all its nodes are upgraded");
     ledger_.propose(step);
     if (!state.trial.is_trial()) return false;
-    spdlog::warn("{} has taken this cluster's place, so it is a trial until `tidecp promote`", step.url);
+    spdlog::warn("{} has taken this cluster's place, so it is a trial until `tidecp promote`",
+                 step.url);
     return true;
   });
 }

@@ -23,12 +23,13 @@ struct Addressee {
 };
 
 Rejection trial_refusal(ClusterId id) {
-  return {421,
-          fmt::format("this cluster is a trial, since it was restored, copied or replaced: to try it, "
-                      "give --cluster {0}, set TIDECP_CLUSTER={0} or send the header {1}: {0}; "
-                      "to make it the live one, run `tidecp promote`",
-                      cluster_name(id), kLineageHeader),
-          "trial"};
+  return {
+      421,
+      fmt::format("this cluster is a trial, since it was restored, copied or replaced: to try it, "
+                  "give --cluster {0}, set TIDECP_CLUSTER={0} or send the header {1}: {0}; "
+                  "to make it the live one, run `tidecp promote`",
+                  cluster_name(id), kLineageHeader),
+      "trial"};
 }
 
 bool is_known_by_own_id(const Identity& cluster, const Addressee& meant) {

@@ -23,7 +23,9 @@ class FakeCluster final : public ClusterService {
   ClusterId known_trial() override { return 0; }
   ClusterId trial() override { return 0; }
   bool promote(bool /*calls_original*/) override { return false; }
-  bool step_down(const Lineage& /*heir*/, const ledger::StepDown& /*step*/) override { return false; }
+  bool step_down(const Lineage& /*heir*/, const ledger::StepDown& /*step*/) override {
+    return false;
+  }
   HistoryStatus history() override { return {}; }
   bool is_ready() override { return false; }
   VerificationProgress verification_progress() override { return {}; }

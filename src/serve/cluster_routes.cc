@@ -104,7 +104,8 @@ void step_down(const Services& services, Call& call) {
   const std::optional<uint64_t> generation = call.integer("generation", 0, INT64_MAX);
   const std::string url = call.text("url").value_or("");
   if (heir.empty() || !generation || !url.starts_with("http") || url.size() > kLongestUrl)
-    throw Error(Code::kInvalid, "give the lineage, the generation and a url of the promoted cluster");
+    throw Error(Code::kInvalid,
+                "give the lineage, the generation and a url of the promoted cluster");
   call.reply(json::object{{"trial", services.cluster.step_down(heir, {*generation, url})}});
 }
 
@@ -169,8 +170,8 @@ Routes cluster_routes(const Services& services, const os::Tls* tls) {
                      std::bind_front(resume, services)}),
       {"POST", "/v1/cluster/promote", taking({{"call_original"}}), Audience::kAdmin,
        std::bind_front(promote, services)},
-      {"POST", "/v1/cluster/step-down", taking({{"lineage"}, {"generation"}, {"url"}}), Audience::kAdmin,
-       std::bind_front(step_down, services)},
+      {"POST", "/v1/cluster/step-down", taking({{"lineage"}, {"generation"}, {"url"}}),
+       Audience::kAdmin, std::bind_front(step_down, services)},
       {"POST", "/v1/cluster/nodes", taking({{"address"}, {"replaces"}}), Audience::kAdmin,
        std::bind_front(add_node, services)},
       {"DELETE", "/v1/cluster/nodes/{id}", no_arguments(), Audience::kAdmin,

@@ -45,7 +45,10 @@ def test_a_row_with_both_ways_is_no_probe_if_the_server_acknowledged_it(
     ("state", "wanted"), [("A_A", (0, 1)), ("RA_", (0, 1)), ("FA_FA", (0, 1)), ("A_R", (1, 0)), ("FA_", (1, 0))]
 )
 def test_argus_shows_whether_the_server_acknowledged(tmp_path: Path, state: str, wanted: tuple[int, int]) -> None:
-    assert stored(tmp_path, [*ARGUS, f"{T},0.01,tcp,{A},50000,->,{B},443,{state},2"]) == wanted
+    earlier = (
+        f"{T - 30},0.01,tcp,192.0.2.9,50001,->,{B},22,FSPA_FSPA,9"  # So the row is of no connection before its log.
+    )
+    assert stored(tmp_path, [*ARGUS, earlier, f"{T},0.01,tcp,{A},50000,->,{B},443,{state},2"]) == wanted
 
 
 def test_a_scan_counts_where_a_router_repeats_its_count_as_the_answers(tmp_path: Path) -> None:

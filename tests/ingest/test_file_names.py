@@ -72,7 +72,6 @@ def test_copies_of_a_growing_log_may_end_at_any_byte(cluster: Cluster, tmp_path:
     site.await_rows(range(1, 61))
 
 
-@pytest.mark.xfail(reason="a log is found by its first row", raises=AssertionError)
 def test_a_copy_may_end_in_the_first_line(cluster: Cluster, tmp_path: Path) -> None:
     site = Site(cluster, tmp_path)
     text = "\n".join([*lines("ufw", range(1, 21), site.host), ""])
@@ -108,6 +107,11 @@ def test_a_fault_is_named_although_zeek_has_a_log_of_that_name(tmp_path: Path, n
 def test_a_table_is_read_although_its_name_is_like_that_of_long_connections(tmp_path: Path) -> None:
     write(tmp_path, {"open_conns.csv": "src,dst,port,ts\n192.0.2.1,192.0.2.2,80,1767225600\n"})
     assert ports_of(tmp_path) == {80: 1}
+
+
+def test_a_syslog_is_read_although_its_name_is_that_of_long_connections(tmp_path: Path) -> None:
+    write(tmp_path, {"open_conn.log": "".join(f"{it}\n" for it in lines("ufw", range(1, 4)))})
+    assert ports_of(tmp_path) == {1: 1, 2: 1, 3: 1}
 
 
 def test_connections_outlast_a_rotation_of_a_log_with_such_a_name(tmp_path: Path) -> None:

@@ -100,7 +100,6 @@ def test_a_shared_tokens_other_logs_lock_no_collector_out(provider: Provider, ce
     assert provider.entries() == 40 + 10 * len(central)
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_bound_token_comes_back_though_its_map_has_a_silent_site(provider: Provider) -> None:
     sites = ["north", "south", "west"]
     logs = [provider.log(f"flows{it}", 10, sites[:2]) for it in range(2)]

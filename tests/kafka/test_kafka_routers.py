@@ -148,8 +148,14 @@ def test_any_routers_store_no_less_than_one_of_them_alone(tmp_path: Path, seed: 
     assert {it: (together[it], least[it]) for it in ports if together[it] < least[it]} == {}
 
 
-@pytest.mark.xfail(reason="copies cannot be told from the next calls", raises=AssertionError)
-def test_very_fast_calls_between_fixed_ports_count_once(tmp_path: Path) -> None:
-    times = [T + 0.02 * it for it in range(100)]
-    messages = [(time, it, call(it, (A, 50000, B, 502), time)) for time in times for it in ROUTERS[:2]]
-    assert rows_of(tmp_path, messages)[A, 502] <= 100
+@pytest.mark.parametrize(("period", "timeout"), [(0.02, 0), (0.02, 300), (0.1, 15), (0.2, 0)])
+def test_very_fast_calls_between_fixed_ports_count_once(tmp_path: Path, period: float, timeout: int) -> None:
+    times, lags = [T + period * it for it in range(300)], {ROUTERS[0]: 0, ROUTERS[1]: timeout}
+    rows = rows_of(tmp_path, [(at + lags[it], it, call(it, (A, 50000, B, 502), at)) for at in times for it in lags])
+    assert rows[A, 502] <= 300 <= rows[A, 502] + rows[A, 502 + UNSURE]
+
+
+def test_very_fast_calls_through_one_router_are_sure(tmp_path: Path) -> None:
+    times = [T + 0.02 * it for it in range(300)]
+    messages = [(it, ROUTERS[0], call(ROUTERS[0], (A, 50000, B, 502), it)) for it in times]
+    assert rows_of(tmp_path, messages) == {(A, 502): 300}

@@ -61,7 +61,8 @@ void LineageBook::note_restore(const Roster& backup, const Roster& own) {
 // The original went on changing after its backup, and earlier trials may have been promoted. Only
 // the clock puts this cluster after them all, so a second outweighs any number of changes.
 void LineageBook::note_promotion(int64_t wall_seconds) {
-  generation = std::max(generation + 1, uint64_t{static_cast<uint32_t>(wall_seconds)} << kChangeBits);
+  generation =
+      std::max(generation + 1, uint64_t{static_cast<uint32_t>(wall_seconds)} << kChangeBits);
 }
 
 int64_t LineageBook::promoted_at() const { return static_cast<int64_t>(generation >> kChangeBits); }

@@ -32,7 +32,8 @@ struct LineageBook {
   // It is 0 until the cluster goes on at other addresses, where it may be a copy or a trial.
   uint32_t branch = 0;
 
-  // Of the clusters that it was copied or restored from, or that took its place. Promote clears them.
+  // Of the clusters that it was copied or restored from, or that took its place. Promote clears
+  // them.
   std::vector<std::string> originals_urls;
 
   // Nothing reads these two. They keep the form that release 0.7.0 expects in a snapshot.

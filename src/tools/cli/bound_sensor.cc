@@ -19,6 +19,9 @@ std::string first_site_of_token(client::Cluster& cluster, Duration patience) {
   return sites == nullptr ? "" : client::plain(sites->at(0));
 }
 
+// Of the sensors that the shared token makes for one map's sites.
+std::string prefix_for_maps(const ingest::Plan& plan) { return plan.sensor + ".map-"; }
+
 // A sensor that some token may have chosen for the same command.
 struct Candidate {
   std::string name;
@@ -44,7 +47,8 @@ std::vector<Candidate> candidates(const json::value& sensors, std::string_view t
     };
     // With a map, the name has any site that the token had, and it may no longer see that one.
     const bool may_be_of_map = plan.options.site_map && sensor.starts_with(plan.sensor + ".") &&
-                               (!is_usable || std::ranges::any_of(sites, is_named));
+                               (!is_usable || sensor.starts_with(prefix_for_maps(plan)) ||
+                                std::ranges::any_of(sites, is_named));
     const bool is_of_site = may_be_of_map || sensor == plan.sensor + "." + plan.site;
     if (sensor == plan.sensor || (is_of_site && std::ranges::any_of(sites, is_sent_for))) {
       const size_t wanted = plan.options.site_map ? plan.options.site_map->site_count() : 1;
@@ -86,7 +90,14 @@ void choose_sensors(client::Cluster& cluster, std::string_view topic, Duration p
   }
   const bool keeps_own =
       all.empty() || (bound.empty() && topic.empty() && !is_first_choice(all.front()));
-  plan.sensor = keeps_own ? own : all.front().name;
+  // The usual sensor gathers the rows of any sites, so a bound token may not see its logs there.
+  const bool may_be_bound_tokens =
+      bound.empty() && topic.empty() && plan.options.site_map &&
+      std::ranges::any_of(all, [&](const Candidate& it) { return it.name != own; });
+  plan.sensor = !keeps_own            ? all.front().name
+                : may_be_bound_tokens ? fmt::format("{}{:08x}", prefix_for_maps(plan),
+                                                    plan.options.site_map->hash_of_sites())
+                                      : own;
   for (const Candidate& it : all) {
     if (it.name != plan.sensor && it.is_usable) plan.other_sensors.push_back(it.name);
   }

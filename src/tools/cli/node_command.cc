@@ -218,7 +218,8 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
 
 // The leader of a promoted cluster calls its original, which may only have been cut off. It asks
 // one URL at a time. See journal/bugs/two_live_clusters.md.
-[[noreturn]] void call_original(serve::ClusterService& cluster, client::Credentials as_admin, const std::string& own_url) {
+[[noreturn]] void call_original(serve::ClusterService& cluster, client::Credentials as_admin,
+                                const std::string& own_url) {
   as_admin.cluster.clear();
   std::set<std::pair<uint64_t, std::string>> done;  // With the generation.
   for (size_t turn = 0;; ++turn) {
@@ -226,7 +227,8 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
     try {
       serve::Identity own = cluster.identity();
       std::vector<std::string>& urls = own.originals_urls;
-      std::erase_if(urls, [&](const std::string& it) { return done.contains({own.generation, it}); });
+      std::erase_if(urls,
+                    [&](const std::string& it) { return done.contains({own.generation, it}); });
       if (urls.empty() || own.stage != ledger::TrialBook::Stage::kPromoted) continue;
       const std::string& url = urls[turn % urls.size()];
       if (client::tell_to_step_down(url, as_admin, {own.lineage, own.generation, own_url}))
@@ -300,7 +302,8 @@ constexpr double kWebLibraryBytes = 6e6;
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);
-    std::thread(call_original, std::ref(node->services().cluster), join.as_admin, options.url).detach();
+    std::thread(call_original, std::ref(node->services().cluster), join.as_admin, options.url)
+        .detach();
     await_sigterm();
     spdlog::info("handing over its work; SIGINT or a second SIGTERM ends it at once");
     node->hand_over();

@@ -73,12 +73,14 @@ bool promote(const std::vector<std::string>& urls, const Credentials& credential
 }
 
 // It looks first, so that no other cluster gets a request to change.
-bool tell_to_step_down(const std::string& url, const Credentials& credentials, const Heir& heir) try {
+bool tell_to_step_down(const std::string& url, const Credentials& credentials,
+                       const Heir& heir) try {
   const Probe probe = probe_whoever({url}, credentials).front();
   if (probe.response.status != 200) return false;
   if (!may_be_original(probe, heir.lineage)) return true;
-  const std::string target = fmt::format("/v1/cluster/step-down?lineage={}&generation={}&url={}",
-      lineage_text(heir.lineage), heir.generation, percent_encode(heir.url));
+  const std::string target =
+      fmt::format("/v1/cluster/step-down?lineage={}&generation={}&url={}",
+                  lineage_text(heir.lineage), heir.generation, percent_encode(heir.url));
   return Connection(url, credentials, kAnswerLimit).post(target).status == 200;
 } catch (const Error&) {
   return false;

@@ -509,15 +509,14 @@ TEST_F(SeriesTest, RoutersCopiesCountOnceIfTheirRunsGoSideBySide) {
   EXPECT_EQ(cluster.counted(), 1030);
 }
 
-// Known issue: records that have waited 300 s go on from the last log but one with no pause.
+// Records that have waited 300 s go on from the last log but one with no pause.
 TEST_F(SeriesTest, AGapAsLongAsAnIdleTimeoutShowsAtOnce) {
   const auto calls = [](int start) { return Rows{start, 0, "TCP,S", 2, "::9", 300, 1}.text(); };
   write("a", kHeader + calls(0));
   send();
   write("b", kHeader + Rows{305, 10, "UDP,", 1, "::9", 1}.text() + calls(600));
   send("b");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.counted(), 600) << "the tunnel's end has counted",
-                          "the tunnel's end");
+  EXPECT_EQ(cluster_.counted(), 600);
 }
 
 TEST_F(SeriesTest, ManyRoutersEachGoOnFromTheirOwnLogs) {

@@ -35,11 +35,13 @@ void FirstRecords::add(const Row& row, Arrival arrival) {
   if (shard.entries.size() >= shard.room) make_room(shard);
   Entry entry{arrival.time, arrival.partition, record.observer,
               static_cast<uint32_t>(record.start % kMaxSkew)};
-  const auto is_known = [&](const Record& it) {
-    return it.observer == record.observer && it.arrival.partition == arrival.partition &&
-           it.arrival <= arrival;
-  };
-  if (std::ranges::any_of(near(shard, row, row.ends.src_is_first, 0).records, is_known)) return;
+  for (uint64_t slot = 0, own = 0; slot < kSlots; ++slot) {
+    const auto found = shard.entries.find(key_of(row, row.ends.src_is_first, record.start, slot));
+    if (found == shard.entries.end()) break;
+    const Entry& it = found->second;
+    if (it.observer != entry.observer || it.partition != entry.partition) continue;
+    if (++own == kSlotsOfRouter || (it.start == entry.start && it.arrival() <= arrival)) return;
+  }
   for (uint64_t slot = 0; slot < kSlots; ++slot) {
     const auto [kept, is_new] =
         shard.entries.try_emplace(key_of(row, row.ends.src_is_first, record.start, slot), entry);
@@ -56,7 +58,8 @@ void FirstRecords::make_room(Shard& shard) const {
     for (const auto& [key, entry] : shard.entries) times.push_back(entry.time);
     const auto last_dropped = times.begin() + std::ssize(times) / 4;
     std::ranges::nth_element(times, last_dropped);
-    if (*last_dropped >= oldest_kept) shard.lost_until = std::max(shard.lost_until, *last_dropped);
+    if (*last_dropped >= oldest_kept)
+      shard.lost_until = std::max<int64_t>(shard.lost_until, *last_dropped);
     oldest_kept = std::max(oldest_kept, *last_dropped + 1);
   }
   absl::erase_if(shard.entries, [&](const auto& it) { return it.second.time < oldest_kept; });
@@ -68,6 +71,7 @@ FirstRecords::Near FirstRecords::near(const Shard& shard, const Row& row, bool s
   const int64_t own = row.sighting->start;
   Near near;
   for (int64_t time = own - reach; time <= own + reach; time += kMaxSkew) {
+    absl::InlinedVector<uint16_t, 8> observers;
     for (uint64_t slot = 0; slot < kSlots; ++slot) {
       const auto found = shard.entries.find(key_of(row, src_is_first, time, slot));
       if (found == shard.entries.end()) break;
@@ -75,7 +79,9 @@ FirstRecords::Near FirstRecords::near(const Shard& shard, const Row& row, bool s
       const int64_t start = time - time % kMaxSkew + it.start;
       if (std::abs(start - own) <= reach)
         near.records.push_back({it.arrival(), start, it.observer});
-      near.is_crowded |= slot == kSlots - 1;
+      observers.push_back(it.observer);
+      near.is_crowded |=
+          slot == kSlots - 1 || std::ranges::count(observers, it.observer) == kSlotsOfRouter;
     }
   }
   return near;
@@ -154,13 +160,15 @@ Copy FirstRecords::copy_of(const Row& row, Arrival arrival) {
   std::unique_lock lock(shard.mutex);
   Near same = near(shard, row, row.ends.src_is_first, kReach);
   Near opposites = row.ends.rise == 0 ? near(shard, row, !row.ends.src_is_first, kReach) : Near{};
-  // No record arrives before its flow has begun.
-  const bool may_lack = (own.start - kMaxSkew) / 1000 <= shard.lost_until;
   lock.unlock();
+  const auto is_others = [&](const Record& it) {
+    return it.observer != own.observer && it.arrival.partition != arrival.partition;
+  };
+  if (std::ranges::none_of(same.records, is_others)) return Copy::kNo;
   if (same.is_crowded) return Copy::kPerhaps;
   end_at(same, own);
   const Copy copy = judge(same.records);
-  if (copy != Copy::kYes) return may_lack ? Copy::kPerhaps : copy;
+  if (copy != Copy::kYes) return copy;
 
   // The opposites of a record that is left out go with it, so it must be known for the request.
   const std::optional<Record> opposite = nearest_own(opposites, own, kMaxSkew);
@@ -180,6 +188,11 @@ Copy FirstRecords::copy_of(const Row& row, Arrival arrival) {
   if (!opposite || same.records[original(same.records).value_or(0)] < *opposite) return Copy::kYes;
   end_at(opposites, *opposite);
   return std::max(judge(opposites.records), Copy::kPerhaps);
+}
+
+// No record arrives before its flow has begun.
+bool FirstRecords::may_lack(const Row& row) {
+  return (row.sighting->start - kMaxSkew) / 1000 <= shards_[row.ends.key % kShards].lost_until;
 }
 
 bool FirstRecords::has_request(const Row& row, Arrival arrival) {

@@ -30,9 +30,11 @@ class FirstRecords {
   void add(const parsers::Row& row, Arrival arrival);
 
   // Whether another router's record of the flow has come earlier. One that counts stands for at
-  // most one of each other router. That is kPerhaps if it has had no room for the records of that
-  // time, or cannot tell which belong together.
+  // most one of each other router. That is kPerhaps if it cannot tell which belong together.
   parsers::Copy copy_of(const parsers::Row& row, Arrival arrival);
+
+  // Whether it has had no room for some records of that time.
+  bool may_lack(const parsers::Row& row);
 
   // Whether the opposite flow began first, and another partition has it.
   bool has_request(const parsers::Row& row, Arrival arrival);
@@ -47,7 +49,8 @@ class FirstRecords {
 
   // The records that began in one kMaxSkew, between two ports and in one direction, have numbered
   // slots. The latest arrival has the first, so dropping old ones leaves no hole.
-  static constexpr uint64_t kSlots = 64;
+  static constexpr uint64_t kSlots = 256;
+  static constexpr uint64_t kSlotsOfRouter = 32;  // So a busy one leaves room for the others.
 
   struct Entry {
     int64_t time : 44 = 0;
@@ -61,8 +64,8 @@ class FirstRecords {
   struct Shard {
     std::mutex mutex;
     absl::flat_hash_map<uint64_t, Entry> entries;
-    size_t room = 0;                 // At this size it drops some.
-    int64_t lost_until = INT64_MIN;  // The latest arrival that it has had no room for.
+    size_t room = 0;                              // At this size it drops some.
+    std::atomic<int64_t> lost_until = INT64_MIN;  // The latest arrival that it has had no room for.
   };
 
   struct Record {

@@ -72,11 +72,14 @@ bool Lookout::Reader::compare(const Message& message, std::span<Row> rows) {
   for (Row& row : rows) {
     if (!names_router(row) || !FirstRecords::may_begin(row)) continue;
     parsers::Sighting& record = *row.sighting;
-    const Copy copy =
-        std::max(lookout_.records_.copy_of(row, arrival), is_blind_ ? Copy::kPerhaps : Copy::kNo);
-    if (copy == Copy::kYes) copiers_.insert(record.observer);
-    if (copiers_.contains(record.observer))
-      record.copy = record.has_windows ? std::min(copy, Copy::kPerhaps) : copy;
+    Copy copy = lookout_.records_.copy_of(row, arrival);
+    if (copy != Copy::kNo) {
+      copiers_.insert(record.observer);
+    } else if (copiers_.contains(record.observer) &&
+               (is_blind_ || lookout_.records_.may_lack(row))) {
+      copy = Copy::kPerhaps;
+    }
+    record.copy = record.has_windows ? std::min(copy, Copy::kPerhaps) : copy;
     if (row.ends.rise == 0 && record.way == parsers::Way::kUnknown &&
         lookout_.records_.has_request(row, arrival)) {
       record.way = parsers::Way::kReply;

@@ -415,7 +415,6 @@ TEST_P(PromiseTest, RunsThatFindNoRosterKeepTheBounds) {
 }
 
 TEST_P(PromiseTest, ParallelRunsKeepTheBounds) {
-  // Known issue: a run may find the roster of the last log but one, and miss the gap.
   if (is_untidy_) GTEST_SKIP() << "whether it keeps them depends on the order of the threads";
   std::vector<ingest::Plan> plans(logs_.size(), plan_);
   for (size_t at = 0; at < logs_.size(); ++at) plans[at].paths = {add_file(logs_[at])};

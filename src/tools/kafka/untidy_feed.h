@@ -112,9 +112,9 @@ class UntidyFeed {
     add_flows(device, start, start + lasts, is_udp);
     // A second router on the path shows a copy only if their clocks agree.
     const int other = pick(static_cast<int>(devices_.size()));
-    if (kind_ == Kind::kRouters && !is_long && other != device && pick(4) == 0 &&
+    if (kind_ == Kind::kRouters && other != device && pick(4) == 0 &&
         devices_[other].clock == devices_[device].clock) {
-      add_flows(other, start, start, is_udp);
+      add_flows(other, start, start + lasts, is_udp);
       feed_.connections.back().has_copy = true;
     }
   }

@@ -137,8 +137,9 @@ void Connections::take(const Row& row, Flow flow, uint64_t line, std::vector<Flo
     }
   }
   const bool may_have_lasted = doubt && row.sighting && may_lack_forerunner(*row.sighting, nullptr);
+  const bool trusts_coverage = doubt && row.sighting && may_be_long_open(*row.sighting);
   if (doubt == Doubt::kNone && flow.standing == Standing::kCounts && !may_have_lasted &&
-      queue_.empty()) {
+      !trusts_coverage && queue_.empty()) {
     return give(flow, out);
   }
   if (doubt) {
@@ -159,6 +160,7 @@ void Connections::take(const Row& row, Flow flow, uint64_t line, std::vector<Flo
       waiting.may_lack_opposite = past_->may_lack(record->end - kMaxSkew);
       waiting.may_lack_open = past_->may_lack_open(*record);
       waiting.may_lack_closed = past_->may_lack_closed(*record);
+      if (trusts_coverage) waiting.covered_row = past_->coverage().rows();
       waiting.seam = past_->doubtful_seam();
       waiting.since = past_->coverage().since();
       if (record->phase == Phase::kEnd && !record->is_report)
@@ -434,6 +436,13 @@ bool Connections::may_lack_forerunner(const Sighting& record, const Connection* 
   const bool follows_call =
       known != nullptr && !known->has_only_replies && known->start < record.start;
   return past_->may_lack(follows_call ? std::max(*end, known->end() + kSecond) : *end);
+}
+
+// Whether a first record would be unsure just after a gap.
+bool Connections::may_be_long_open(const Sighting& record) const {
+  if (setup_.keeps_repeats) return false;
+  return record.phase > Phase::kBegin ? past_->has_begins()
+                                      : earliest_forerunner(record) && !may_be_one_call(record);
 }
 
 // For a record of a known connection.
@@ -728,6 +737,7 @@ bool Connections::waits_on(const Waiting& waiting, Urge urge) const {
     return false;
   }
   const uint64_t waited = entries_ - waiting.position;
+  if (waiting.covered_row != 0 && waited <= Coverage::kSteadyRecords) return true;
   if (waiting.doubt != Doubt::kLikePorts) {
     return waited < kLongWait && (awaits_opposite || waiting.may_have_lasted ||
                                   waiting.flow.standing != Standing::kCounts);
@@ -747,13 +757,14 @@ void Connections::give_last_verdict(Waiting& waiting) {
   const bool may_follow_gap = waiting.seam != 0 && past_->coverage().has_leapt_since(waiting.seam);
   const bool may_be_forgotten =
       waiting.doubt == Doubt::kProbed &&
-      (waiting.may_lack_open ||
-       (past_->may_have_last_acks() &&
-        (waiting.may_lack_closed || may_follow_gap ||
-         waiting.start - kMaxPacketGap - past_->longest_lag() <= waiting.since)));
+      (waiting.may_lack_open || waiting.may_lack_closed || may_follow_gap ||
+       waiting.start - kMaxPacketGap - past_->longest_lag() <= waiting.since);
   if (may_be_forgotten && !past_->volleys().settle(waiting.volley, waiting.row, false)) {
     standing = Standing::kUnsure;
   }
+  if (waiting.covered_row != 0 && standing == Standing::kCounts &&
+      past_->coverage().has_gap_below(waiting.covered_row))
+    standing = Standing::kUnsure;
   // In a log with its newest rows first, a session's beginning would lie below its end.
   if (waiting.began != 0 && standing == Standing::kUnsure && !past_->is_scattered() &&
       past_->coverage().has_descended_to(waiting.began) && connection_of(waiting) != nullptr) {

@@ -139,11 +139,12 @@ class Connections {
     uint64_t row = 0;       // As the past numbers it, if it has a record.
     uint64_t position = 0;  // Among this log's entries.
     int64_t start = 0;
-    int64_t since = 0;    // As in a Coverage.
-    int64_t began = 0;    // For an end, the earliest beginning of its session.
-    int64_t until = 0;    // In the feed's elapsed time, for the doubts that end with time.
-    uint64_t volley = 0;  // As Volleys::add() gave it.
-    uint64_t seam = 0;    // As Past::doubtful_seam() gave it.
+    int64_t since = 0;         // As in a Coverage.
+    int64_t began = 0;         // For an end, the earliest beginning of its session.
+    int64_t until = 0;         // In the feed's elapsed time, for the doubts that end with time.
+    uint64_t volley = 0;       // As Volleys::add() gave it.
+    uint64_t covered_row = 0;  // If it counts for want of a forerunner, its row in the Coverage.
+    uint64_t seam = 0;         // As Past::doubtful_seam() gave it.
     uint32_t id = 0;
     uint16_t src_port = 0;
     Doubt doubt = Doubt::kNone;
@@ -189,6 +190,7 @@ class Connections {
   bool is_second_copy(Connection*& known, const Sighting& record, const Ends& ends);
   bool may_be_further(const Sighting& record, const Ends& ends, const Connection* known) const;
   bool may_lack_forerunner(const Sighting& record, const Connection* known) const;
+  bool may_be_long_open(const Sighting& record) const;
   bool shows_beginning(const Sighting& record, const Connection& known) const;
   bool is_lone_end(const Sighting& record);
   void meet_lone_end(const Sighting& beginning, const Ends& ends);

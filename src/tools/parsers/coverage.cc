@@ -8,9 +8,6 @@
 namespace tidecp::parsers {
 namespace {
 
-// So many records show how long a log's pauses are.
-constexpr uint64_t kSteadyRecords = 32;
-
 constexpr size_t kMaxTracks = 8;
 
 // How far a record's end may lie behind that of the one before it. Windows come in no order.
@@ -28,12 +25,12 @@ void Coverage::Pace::add(int64_t step) {
 
 bool Coverage::Pace::is_steady() const { return records >= kSteadyRecords && lasted > kWindow; }
 
-void Coverage::take_over(const Device& device) {
-  if (device.stretches.empty()) return;
+bool Coverage::take_over(const Device& device) {
+  if (device.stretches.empty()) return false;
   Clock& clock = clocks_[device.id];
   if (!clock.tracks.empty() &&
       clock.tracks[clock.current].reached >= device.stretches.back().reached)
-    return;
+    return false;
   clock = {.lost = device.lost, .series = device.series, .is_own = clock.is_own};
   for (const Stretch& stretch : device.stretches) {
     clock.tracks.emplace_back(stretch).is_at_seam = true;
@@ -42,6 +39,7 @@ void Coverage::take_over(const Device& device) {
   clock.current = std::ranges::find(clock.tracks, device.stretches.back().first, &Track::first) -
                   clock.tracks.begin();
   if (device.longest_step >= 0) clock.pace = {kSteadyRecords, 2 * kWindow, device.longest_step};
+  return true;
 }
 
 std::vector<Coverage::Device> Coverage::devices() const {
@@ -102,6 +100,7 @@ void Coverage::begin_log(bool has_late_records) {
     if (clock.is_in_log) clock = at_end_of_log(std::move(clock));
   }
   if (clocks_.size() >= kMaxDevices) forget_idle_devices();
+  index_lost_copies();
   log_ = {.first_row = rows_ + 1, .first_elapsed = elapsed_, .whole_since = elapsed_};
   log_.clock.is_in_log = log_.clock.is_interface = true;
 }
@@ -132,6 +131,7 @@ void Coverage::add(const Sighting& record) {
       record.end <= log_.before->reached + log_.before->seam) {
     track.since = std::min(track.since, log_.before->since);
   }
+  clock.heard_at = elapsed_;
   since_ = track.since;
   reached_ = track.reached;
   for (size_t loss = 0; is_new && loss < lost_.size(); ++loss) {
@@ -270,7 +270,7 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   int64_t step = end - track.last;
   int64_t ahead = end - track.reached;
   if (ahead > std::max(track.seam, kMaxAnswerTime)) leap_row_ = rows_;
-  track.lead = std::min(track.lead, kFlowAfterlife + ahead);
+  track.lead = std::min(track.lead, kFlowAfterlife + kMaxAnswerTime + ahead);
   if (clock.pace.is_steady() || clock.is_interface || track.lead < 0) track.lead = 0;
   if (has_late_records_ && ahead > kMaxAnswerTime && ahead <= track.lead &&
       (!track.is_at_seam || log_.goes_on)) {
@@ -278,22 +278,35 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
     track.lead -= ahead;
     step -= std::exchange(ahead, 0);
   }
+  // A record that has waited may lie in the middle of a gap, and so part it into two leaps.
+  const bool is_leap = ahead > kMaxAnswerTime && log_.pace.is_steady();
+  const bool is_second =
+      is_leap && has_late_records_ && rows_ - log_.last_leap_row <= kSteadyRecords;
+  const int64_t leap = ahead + (is_second ? log_.last_leap : 0);
   // A silence that soon follows another shows that the log has become a quiet one.
   const bool follows_gap = track.is_after_gap && (rows_ - track.first_row <= kSteadyRecords ||
                                                   elapsed_ - track.gap_elapsed <= kWindow);
   const bool is_gap =
       track.is_at_seam && !log_.goes_on ? ahead > track.seam
       : log_.pace.is_steady()
-          ? log_.pace.is_silence(ahead) && !follows_gap
+          ? log_.pace.is_silence(leap) && !follows_gap
           : track.seam > 0 && ahead > kWindow + track.seam + 2 * log_.pace.longest_step;
-  const bool is_silence = !clock.is_interface && clock.pace.is_silence(step);
+  // Records that have waited do not move its time on, but show that it is heard.
+  const int64_t unheard = std::min(step, std::max<int64_t>(ahead, 0) + elapsed_ - clock.heard_at);
+  const bool is_silence =
+      !clock.is_interface && clock.pace.is_silence(track.is_at_seam ? step : unheard);
   if (is_gap || is_silence) return begin_after_gap(clock, end, step, ahead);
   if (log_.gap && index < clock.current && step > 0 &&
       clock.tracks[clock.current].last_row == log_.gap->row) {
     log_.gap.reset();  // One stray record has shown it.
   }
   clock.pace.add(step);
+  // One long step may be a gap that was too short to show, so it takes two to make a habit.
+  const int64_t habit =
+      std::max(log_.pace.longest_step, is_leap ? std::min(ahead, log_.last_leap) : ahead);
   log_.pace.add(ahead);
+  log_.pace.longest_step = habit;
+  if (is_leap) std::tie(log_.last_leap, log_.last_leap_row) = std::pair(ahead, rows_);
   // Too little is known to call it a gap, but the records may come back from there.
   if (ahead > kMaxReportGap) return begin_track(clock, end, track.since);
   if (ahead > 0 && index == clock.current) elapsed_ += ahead;
@@ -309,6 +322,7 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
 }
 
 Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t step, int64_t ahead) {
+  const bool was_idle = !clock.pace.is_steady();
   // A device that often pauses while its log goes on has such pauses.
   const bool is_alone = ahead < std::min(step / 2, kWindow);
   const int64_t habit = is_alone ? std::min(step, std::exchange(clock.last_silence, step)) : 0;
@@ -316,11 +330,18 @@ Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t st
   // A device of an older series may show a gap that the log's others never had.
   const bool is_stale =
       clock.tracks[clock.current].is_at_seam && log_.goes_on && elapsed_in_log() > kWindow;
-  if (!is_alone && !is_stale) {
+  // An idle device may have its first prompt record. A busy one will show it if there was a gap.
+  const bool may_catch_up = was_idle && has_late_records_ && ahead <= kFlowAfterlife &&
+                            std::ranges::any_of(std::views::values(clocks_), [](const Clock& it) {
+                              return it.is_in_log && it.pace.is_steady();
+                            });
+  if (!is_alone && !is_stale && !may_catch_up) {
     for (Clock& other : std::views::values(clocks_)) {
       if (&other != &clock && lies_before_gap(other)) cross_gap(other);
     }
     log_.gap = {rows_, elapsed_, ahead};
+    gap_rows_.push_back(rows_);
+    if (gap_rows_.size() > kTellingRows) gap_rows_.pop_front();
   }
   Track& track = begin_track(clock, end, end);
   track.is_after_gap = true;
@@ -359,9 +380,35 @@ void Coverage::lose(Loss loss, int64_t age, int64_t lag, int64_t until) {
   };
   std::ranges::for_each(std::views::values(clocks_), note);
   note(log_.clock);
+  index_lost_copies();
   raise(lost_, std::min(until, reached_ - age));
   raise(lost_by_any_,
         elapsed_ - std::max({age - lag, int64_t{0}, reached_ - std::min(until, reached_)}));
+}
+
+void Coverage::index_lost_copies() {
+  lost_copies_.clear();
+  for (const Clock& clock : std::views::values(clocks_)) {
+    const std::optional<int64_t> lost = clock.lost[static_cast<size_t>(Loss::kCopied)];
+    if (!lost || clock.tracks.empty()) continue;
+    const int64_t now = clock.tracks[clock.current].reached;
+    if (*lost < now - kFlowAfterlife) continue;
+    int64_t& latest = lost_copies_[(now - elapsed_) / kMaxSkew];
+    latest = std::max(latest, *lost);
+  }
+}
+
+// A device that is new, or whose records all wait, lies behind the others by its own account.
+bool Coverage::has_any_lost_copy(int64_t time) const {
+  return has_lost(Loss::kCopied, time) ||
+         std::any_of(lost_copies_.lower_bound((time - elapsed_ - kWindow) / kMaxSkew),
+                     lost_copies_.upper_bound((time - elapsed_ + kFlowAfterlife) / kMaxSkew),
+                     [&](const auto& it) { return time <= it.second; });
+}
+
+bool Coverage::has_gap_below(uint64_t row) const {
+  const auto gap = std::ranges::upper_bound(gap_rows_, row);
+  return gap != gap_rows_.end() && *gap <= row + kSteadyRecords;
 }
 
 std::optional<int64_t> Coverage::time_of(uint32_t device) const {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -21,6 +23,9 @@ namespace tidecp::parsers {
 class Coverage {
  public:
   static constexpr size_t kMaxDevices = 1 << 12;  // Any further ones share a clock.
+
+  // So many records show how long a log's pauses are, and have a prompt one among them.
+  static constexpr uint64_t kSteadyRecords = 32;
 
   // What a reader has had no room for: any records, TCP connections that are closed or open, or
   // connections that another router may yet report.
@@ -50,8 +55,8 @@ class Coverage {
     std::vector<Stretch> stretches;  // The one in use comes last.
   };
 
-  // For the devices of earlier readers, before the first log.
-  void take_over(const Device& device);
+  // For the devices of earlier readers, before the first log. Returns whether that is news.
+  bool take_over(const Device& device);
 
   std::vector<Device> devices() const;
 
@@ -76,6 +81,14 @@ class Coverage {
   bool has_lost(Loss loss, int64_t time) const { return time <= lost_[static_cast<size_t>(loss)]; }
   int64_t since() const { return since_; }
   int64_t reached() const { return reached_; }
+
+  // Whether any device whose clock may agree with that one's has lost a connection that ended then.
+  bool has_any_lost_copy(int64_t time) const;
+
+  // Whether the log has shown a gap just below the row of that number, which may be a late record
+  // from the gap's far side.
+  bool has_gap_below(uint64_t row) const;
+  uint64_t rows() const { return rows_; }
 
   // Nothing for a device that is not its own, or whose last record may have a wrong time.
   std::optional<int64_t> time_of(uint32_t device) const;
@@ -123,6 +136,7 @@ class Coverage {
     std::vector<Track> tracks;  // In order of `first`.
     size_t current = 0;
     int64_t elapsed = 0;   // When the current track's `reached` was brought up to date.
+    int64_t heard_at = 0;  // The elapsed time of its last record.
     uint64_t gap_row = 0;  // It has crossed the gaps down to this row.
     Pace pace;
     int64_t last_silence = 0;
@@ -152,6 +166,8 @@ class Coverage {
     int64_t last_length = 0;
     uint32_t series = 0;
     Pace pace;
+    int64_t last_leap = 0;  // The last step of over kMaxAnswerTime.
+    uint64_t last_leap_row = 0;
     bool goes_on = false;           // From the log before it.
     Clock clock;                    // For exporters with windows, whose devices are interfaces.
     std::optional<Stretch> before;  // The latest stretch of those interfaces.
@@ -175,6 +191,7 @@ class Coverage {
   void catch_up(Clock& clock) const;
   Clock at_end_of_log(Clock clock) const;
   void forget_idle_devices();
+  void index_lost_copies();
   void lose(Loss loss, int64_t age, int64_t lag, int64_t until);
 
   absl::flat_hash_map<uint32_t, Clock> clocks_;
@@ -183,7 +200,11 @@ class Coverage {
   uint64_t rows_ = 0;
   uint64_t leap_row_ = 0;
   int64_t elapsed_ = 0;
-  Losses lost_by_any_;  // In elapsed time, for devices that are yet to show.
+  Losses lost_by_any_;             // In elapsed time, for devices that are yet to show.
+  std::deque<uint64_t> gap_rows_;  // The last few.
+
+  // The devices' recent losses of kCopied, by how many kMaxSkew a clock is ahead of `elapsed_`.
+  std::map<int64_t, int64_t> lost_copies_;
 
   // These are for the last record.
   int64_t since_ = INT64_MAX;

@@ -18,8 +18,17 @@ std::string_view first_line(std::string_view text) {
   return text.substr(0, text.find_first_of("\r\n"));
 }
 
-bool is_others_header(std::string_view line, const Options& options) {
-  return !line.starts_with('#') && !contains(line, "orig_h") && is_header(line, options);
+// Whether a file's first line shows that Zeek has not written it.
+bool is_others(std::string_view text, const Options& options) try {
+  const std::string_view line = first_line(text);
+  if (!line.starts_with('#') && !contains(line, "orig_h") && is_header(line, options)) return true;
+  if (is_message(line, options)) return true;
+  if (!starts_json(line) && !SyslogLine::split(line).time.empty()) return true;
+  const Row row = format_for(line, {}, options)->parse(line);
+  return row.zeek == Row::Zeek::kNeither &&
+         (row.kind == Row::Kind::kEntry || row.kind == Row::Kind::kUnmapped);
+} catch (const Error&) {
+  return true;  // The flags are at fault, as the file's reader reports.
 }
 
 }  // namespace
@@ -53,21 +62,13 @@ bool is_message(std::string_view line, const Options& options) {
   return row.kind != Row::Kind::kNothing && row.kind != Row::Kind::kOther && !row.is_torn;
 }
 
-bool is_other_zeek_log(std::string_view path, std::string_view text, const Options& options) try {
-  if (!is_named_as_other_zeek_log(path)) return false;
-  const std::string_view line = first_line(text);
-  if (is_others_header(line, options) || is_message(line, options)) return false;
-  if (!starts_json(line) && !SyslogLine::split(line).time.empty()) return false;
-  const Row row = format_for(line, {}, options)->parse(line);
-  return row.zeek != Row::Zeek::kNeither ||
-         (row.kind != Row::Kind::kEntry && row.kind != Row::Kind::kUnmapped);
-} catch (const Error&) {
-  return false;  // The flags are at fault, as the file's reader reports.
+bool is_other_zeek_log(std::string_view path, std::string_view text, const Options& options) {
+  return is_named_as_other_zeek_log(path) && !is_others(text, options);
 }
 
 bool is_long_connections(std::string_view path, std::string_view text, const Options& options) {
   return repeats_connections(std::filesystem::path(path).filename().native()) &&
-         !is_others_header(first_line(text), options);
+         !is_others(text, options);
 }
 
 bool is_row_under(std::string_view header, std::string_view line) {

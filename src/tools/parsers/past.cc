@@ -76,17 +76,18 @@ class Past::Forgetting {
 
 void Past::take_over(const Handover& handover) {
   has_begins_ |= handover.has_begins;
-  if (handover.last_log != 0) last_log_ = handover.last_log;
   has_copies_ |= handover.has_copies.value;
   dates_sessions_ |= handover.dates_sessions.value;
   longest_lag_ = std::max(longest_lag_, handover.longest_lag.value);
   has_last_acks_ |= handover.has_last_acks.value;
   for (const auto& [ends, connection] : handover.open.all) merge(ends, connection);
   Loan& loan = loans_.emplace_back(rows_);
+  size_t newer = 0;
   for (const Coverage::Device& device : handover.devices.value) {
-    coverage_.take_over(device);
+    newer += coverage_.take_over(device);
     loan.devices.push_back(device.id);
   }
+  if (handover.last_log != 0 && 2 * newer >= loan.devices.size()) last_log_ = handover.last_log;
   for (const Handover::Ended& ended : handover.ended) note_ended(ended);
   other_runs_.take_over(handover.starts);
 }
@@ -208,7 +209,7 @@ void Past::note_idle(const Sighting& record) {
   groups_ |= uint64_t{1} << group_of(record);
   coverage_.add(record);
   const int64_t now = coverage_.elapsed();
-  if (!milestones_.empty() && now < milestones_.back().first + kMaxSkew) return;
+  if (now < milestones_.back().first + kMaxSkew) return;
   milestones_.emplace_back(now, rows_);
   while (milestones_.size() > 1 && milestones_[1].first + kFlowAfterlife < now)
     milestones_.pop_front();
@@ -316,8 +317,9 @@ void Past::forget_oldest() {
   }
   // Another router's copy comes in the next file, or after its own idle timeout.
   const auto awaits_copy = [&](const Connection& it) {
-    return keeps_ended_ ? it.end() + kFlowAfterlife > log_first_
-                        : devices_.size() > 1 && it.row >= milestones_.front().second;
+    return keeps_ended_
+               ? it.end() + kFlowAfterlife > log_first_
+               : (devices_.size() > 1 || has_copies_) && it.row >= milestones_.front().second;
   };
   if (!keeps_ended_) departed_.forget_until(coverage_.elapsed() - kFlowAfterlife);
   Forgetting losses(*this);

@@ -77,12 +77,8 @@ class Past {
   // The same for a start that may be a copy of another observer's.
   bool may_lack_copy(const Start& start, const Sighting& record) const {
     return departed_.may_lack_copy(start) ||
-           (has_copies_ && coverage_.has_lost(Coverage::Loss::kCopied, record.end - kMaxSkew));
-  }
-
-  // Whether a bare ACK may well be the last of a connection. In a tiny log it is a probe.
-  bool may_have_last_acks() const {
-    return has_last_acks_ || records_ > (has_pairs() ? kTellingRows / 8 : kTellingRows);
+           (has_copies_ && (coverage_.has_any_lost_copy(record.end - kMaxSkew) ||
+                            coverage_.has_lost(Coverage::Loss::kOpen, record.start - kMaxSkew)));
   }
 
   // The longest that a record has waited in its exporter.
@@ -192,8 +188,8 @@ class Past {
   absl::flat_hash_map<uint64_t, Handover::Ended> ended_;
   absl::flat_hash_map<uint16_t, uint32_t> devices_;  // By observer, or 0 if it has several.
   std::vector<Loan> loans_;
-  std::deque<std::pair<int64_t, uint64_t>>
-      milestones_;  // Elapsed times of the last minutes, and `rows_` then.
+  // Elapsed times of the last minutes, and `rows_` then.
+  std::deque<std::pair<int64_t, uint64_t>> milestones_{{0, 0}};
   Coverage coverage_;
   Volleys volleys_;
   Departed departed_;

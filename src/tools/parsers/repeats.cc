@@ -230,13 +230,13 @@ void extend(Connection& connection, const Sighting& record) {
     return std::min<int64_t>((time - earliest) / kSecond, UINT32_MAX);
   };
   connection.age = age_at(connection.start);
-  // A record that comes late or from a second observer says nothing of what comes next, unless
-  // the flow has taken another route. One with a SYN or a window may be of the next connection.
+  // A record that comes late or from a second observer says nothing of what comes next, unless it
+  // reaches further. One with a SYN or a window may be of the next connection.
   const bool may_take_over = (record.flags & kSyn) == 0 && !record.has_windows;
-  const bool is_copy =
-      record.observer != connection.observer &&
-      (may_take_over ? record.end : record.start) <= connection.end() + record.skew();
-  if (record.start < connection.start || is_copy) return;
+  const bool is_later =
+      (may_take_over ? record.end : record.start) > connection.end() + record.skew();
+  if (!is_later && (record.start < connection.start || record.observer != connection.observer))
+    return;
   connection.start = record.start;
   connection.age = age_at(record.start);
   connection.milliseconds = std::min<int64_t>((record.end - record.start) / 1000, UINT32_MAX);

@@ -151,6 +151,12 @@ std::optional<Key> SiteMap::find(std::span<const std::string_view> names) const 
   return others_;
 }
 
+uint32_t SiteMap::hash_of_sites() const {
+  uint32_t sum = 0;
+  for (const auto& [key, name] : names_) sum += static_cast<uint32_t>(key);
+  return sum;
+}
+
 bool SiteMap::has_site(std::string_view name) const {
   return names_.contains(key_of_site(name).low);
 }

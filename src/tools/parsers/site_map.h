@@ -24,6 +24,7 @@ class SiteMap {
 
   bool has_site(std::string_view name) const;
   size_t site_count() const { return names_.size(); }
+  uint32_t hash_of_sites() const;
 
   const std::string& name_of(Key site) const { return names_.at(site.low); }
 

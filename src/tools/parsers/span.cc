@@ -69,6 +69,14 @@ void Span::add(const Sighting& record, uint64_t ends) {
 }
 
 int64_t Span::first() const { return latest(top(), &Times::end); }
+
+int64_t Span::mean_first() const {
+  const int64_t latest = first();
+  int64_t behind = 0;
+  for (const Times& it : top()) behind += std::clamp<int64_t>(latest - it.end, 0, kFlowAfterlife);
+  return latest - behind / std::ssize(top());
+}
+
 int64_t Span::last() const { return latest(bottom(), &Times::start); }
 int64_t Span::last_end() const { return latest(bottom(), &Times::end); }
 
@@ -81,8 +89,12 @@ std::optional<int64_t> Span::first_of(uint32_t device) const {
 
 bool Span::has_late_records() const {
   const Sample first = Sample(top_).first(std::min<uint64_t>(records_, kSample));
-  return std::ranges::adjacent_find(first, [](const Times& it, const Times& next) {
-           return next.end + kMaxAnswerTime < it.end;
+  // A leap in a busy log shows that its very first ones had.
+  const int64_t leap = kMaxAnswerTime + 16 * std::abs(last_end() - this->first()) /
+                                            static_cast<int64_t>(std::max<uint64_t>(records_, 1));
+  return std::ranges::adjacent_find(first, [&](const Times& it, const Times& next) {
+           return next.end + kMaxAnswerTime < it.end ||
+                  (next.end > it.end + leap && records_ > kSample);
          }) != first.end();
 }
 

@@ -34,7 +34,10 @@ class Span {
   // The former by one device's clock, if that has some of those records.
   std::optional<int64_t> first_of(uint32_t device) const;
 
-  // Whether some of its first records ended well before those above them.
+  // The mean end of its first records. One prompt record among late ones hardly moves it.
+  int64_t mean_first() const;
+
+  // Whether some of its first records ended well before those beside them.
   bool has_late_records() const;
 
   // The time at which its last records had ended.

@@ -137,9 +137,13 @@ void Scanner::read_last_line(std::string_view line, End end, Writer writer) {
   parse(line);
   if (records_.size() == above) return;
   records_.back().is_unended = is_unended;
-  records_.back().may_lack_fields = is_unended && reader_.header().empty() &&
-                                    !parsers::starts_json(line) &&
-                                    parsers::is_message(line, options_);
+  records_.back().may_lack_fields = is_unended && is_message(line);
+}
+
+// A firewall's message reads as a row wherever it is cut.
+bool Scanner::is_message(std::string_view line) const {
+  return reader_.header().empty() && !parsers::starts_json(line) &&
+         parsers::is_message(line, options_);
 }
 
 // Why a last line that has no ending is not sent, or empty. Zeek ends every line.
@@ -152,7 +156,9 @@ std::string_view Scanner::doubt_about(std::string_view line, End end, Writer wri
     return "it is cut short, and is left for a run that finds it whole";
   }
   if (writer == Writer::kLikely) return "it is still being written, and is left for the next run";
-  if (seems_cut(line, lines_.above(), reader_.format(), writer == Writer::kUnknown)) {
+  // A log is found by its first row, so no longer line could take that one's place.
+  const bool names_file = base_ + records_.size() == 0 && !input_.is_pipe() && is_message(line);
+  if (names_file || seems_cut(line, lines_.above(), reader_.format(), writer == Writer::kUnknown)) {
     return "it may be cut short, and is left for a run that finds a line end after it";
   }
   return {};

@@ -55,6 +55,7 @@ class Scanner {
   bool pause();
   void parse(std::string_view text);
   void read_last_line(std::string_view line, End end, Writer writer);
+  bool is_message(std::string_view line) const;
   std::string_view doubt_about(std::string_view line, End end, Writer writer) const;
   void collect();
   uint64_t digest_of(const parsers::Flow& flow) const;

@@ -255,8 +255,11 @@ std::vector<Chain> chains_of(std::span<const LogFile* const> files) {
   }
   std::vector<Chain> chains;
   for (Chain& logs : std::views::values(kinds)) {
-    std::ranges::sort(logs, {}, [](const Copies& it) {
-      const auto [first, last] = times_of(*it.back());
+    const bool has_late_records = std::ranges::any_of(
+        logs, [](const Copies& it) { return it.back()->timeline.has_late_records(); });
+    std::ranges::sort(logs, {}, [&](const Copies& it) {
+      auto [first, last] = times_of(*it.back());
+      if (has_late_records) first = std::min(first, it.back()->timeline.mean_first());
       return std::tuple(first / parsers::kSecond,
                         std::max(last, it.back()->timeline.last_end()) / parsers::kSecond,
                         order_by_name(it.back()->file));

@@ -1,13 +1,9 @@
-"""A long flow with no flags counts twice if two routers cut it at different times."""
+"""A long flow with no flags counts once, although two routers cut it at different times."""
 
 from pathlib import Path
 
-import pytest
-
 from support.exporter_rows import UNSURE, A, B, T, iso, nfdump
 from support.trial import run
-
-pytestmark = pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 
 
 def test_a_tunnel_counts_once_though_its_routers_have_unlike_timeouts(tmp_path: Path) -> None:
@@ -27,4 +23,4 @@ def test_a_tunnel_counts_once_though_its_routers_have_unlike_timeouts(tmp_path: 
     done = run("ingest", "--dry-run", tmp_path / "flows")
     done.check_returncode()
     ports = [int(line.split(",")[2]) for line in done.stdout.splitlines()[1:]]
-    assert ports.count(1194) <= 20 <= ports.count(1194) + ports.count(UNSURE + 1194)
+    assert (ports.count(1194), ports.count(UNSURE + 1194)) == (20, 0)
