@@ -200,6 +200,28 @@ TEST(Detector, LateRowsOfASmallTensorAreJudged) {
   EXPECT_THAT(shapes_of(detector.search(team, scene.store(), before, {})), ElementsAre("1x1x50x1"));
 }
 
+// The callers share sources, hosts and hours, so each pattern is somewhat like several others.
+TEST(Detector, ALateRowChangesNoOtherPatternsId) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    std::mt19937_64 random(seed);
+    Scene scene(30);
+    for (int call = 0; call < 150; ++call) {
+      const Key source = ipv4(0x0b000000 + random() % 40);
+      const Key host = ipv4(0x0c000000 + (random() % 40 << 16));
+      const double flows = 1 << random() % 8;
+      for (uint64_t hour = 3 + random() % 20, end = hour + 1 + random() % 7; hour < end; ++hour)
+        scene.add(source, host, 8443, hour, flows);
+    }
+    SoloTeam team;
+    const Detector::Result before = scene.search();
+    scene.add(client(1), kServer, 22, 20);
+    const Detector::Result after =
+        Detector().search(team, scene.store(), before, {.changed = {time_of(20)}});
+    EXPECT_GT(before.patterns.size(), 20);
+    EXPECT_TRUE(after.patterns == before.patterns) << seed;
+  }
+}
+
 TEST(Detector, StrayRowsOfOtherTimesChangeNothing) {
   Scene scene = many_attacks();
   for (uint32_t i = 0; i < 40; ++i) scene.add(client(i), kServer, 22, 500, 3);

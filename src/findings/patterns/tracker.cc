@@ -42,6 +42,15 @@ bool is_excused(const Block& block, const findings::KnownGood& known_good) {
   return true;
 }
 
+// A pattern that is found again just as it was has the same.
+uint64_t digest_of(uint64_t site, const Block& block) {
+  uint64_t digest = hash({site, block.first_seen});
+  for (const Factor& factor : block.factors) {
+    for (const Loading& it : factor.loadings) digest = hash(it.label, digest);
+  }
+  return digest;
+}
+
 }  // namespace
 
 Tracker::Tracker(Patterns listed, uint64_t period_seconds, Limits limits)
@@ -132,9 +141,20 @@ void Tracker::give_ids() {
   for (const Tracked& it : tracked_) used.insert(it.pattern.id);
   std::vector<std::pair<uint64_t, Block>> vanished;
   Matcher matcher(period_seconds_);
+  // The patterns that have not changed come first, or one that is merely alike would take their
+  // ids.
+  std::multimap<uint64_t, Pattern*> fresh;
+  for (Tracked& it : tracked_) {
+    if (it.pattern.id == 0) fresh.emplace(digest_of(it.pattern.site, it.whole), &it.pattern);
+  }
   for (const Shared<Pattern>& it : listed_) {
     if (!used.insert(it->id).second) continue;
-    vanished.emplace_back(it->id, it->whole());
+    Block block = it->whole();
+    if (const auto same = fresh.extract(digest_of(it->site, block))) {
+      same.mapped()->id = it->id;
+      continue;
+    }
+    vanished.emplace_back(it->id, std::move(block));
     matcher.add(vanished.size() - 1, it->site, vanished.back().second);
   }
   for (Tracked& it : tracked_) {
