@@ -19,7 +19,8 @@ from pathlib import Path
 MEAN_PERIOD_SECONDS = 0.012
 
 
-def slow_down(node: subprocess.Popen[bytes], speed: float, done: threading.Event) -> None:
+def slow_down(node: subprocess.Popen[bytes], speed: float, after: float, done: threading.Event) -> None:
+    done.wait(after)
     while not done.is_set():
         period = random.uniform(0.5, 1.5) * MEAN_PERIOD_SECONDS
         node.send_signal(signal.SIGSTOP)
@@ -33,6 +34,7 @@ def main() -> None:
     parser.add_argument("program")
     parser.add_argument("folder", type=Path)
     parser.add_argument("--speeds", required=True, help="of each node, from 0 to 1, between commas")
+    parser.add_argument("--after", type=float, default=0, help="seconds in which all are still fast")
     parser.add_argument("--port", type=int, default=7000, help="the first of two for each node")
     parser.add_argument("flags", nargs="+", help="for tidecp bench")
     args = parser.parse_intermixed_args()
@@ -54,7 +56,7 @@ def main() -> None:
             with (folder / f"node-{i}.log").open("wb") as log:
                 nodes.append(subprocess.Popen(command, stdout=log, stderr=log))
             if speed < 1:
-                threading.Thread(target=slow_down, args=(nodes[-1], speed, done)).start()
+                threading.Thread(target=slow_down, args=(nodes[-1], speed, args.after, done)).start()
         subprocess.run([args.program, "init", *url], check=True)
         figures = folder / "bench.json"
         subprocess.run([args.program, "bench", *url, "--json", str(figures), *args.flags], check=True)

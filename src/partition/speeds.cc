@@ -19,8 +19,8 @@ constexpr double kFastestLearning = 1.0 / 6;
 constexpr double kLargestSurprise = 4;
 
 // New weights count only for what they gain beyond this ratio. Even ones are left less readily.
-constexpr double kLeastGain = 1.1;
-constexpr double kLeastGainOverEven = 1.3;
+constexpr double kLeastGain = 1.12;
+constexpr double kLeastGainOverEven = 1.35;
 
 // A slow worker keeps enough to show when it has recovered. No worker's part is much larger than an
 // even one, since its failure costs that much more, and a load may not have shown its size yet.
@@ -35,6 +35,8 @@ constexpr double kOverfilled = 0.9;
 // Saves, surveys and refreshes also grow with a share, and with them it takes at least so many
 // times the work that is measured.
 constexpr double kWorkPerMeasured = 4;
+constexpr double kSpread = 1.2;  // Machines differ in that work by this power of what is measured.
+
 constexpr double kSecondsToMoveCell = 250e-9;
 constexpr double kSecondsToMoveAny = 2;
 
@@ -117,7 +119,9 @@ double Speeds::measure(std::span<const Effort> efforts, std::span<double> slowne
   std::vector<double> surprises;
   double work = 0;
   for (size_t i = 0; const Effort& effort : efforts) {
-    surprises.push_back(effort.work > 0 ? to_seconds(effort.time) / effort.work / slowness_[i] : 0);
+    surprises.push_back(effort.work > 0 ? std::pow(to_seconds(effort.time) / effort.work, kSpread) /
+                                              slowness_[i]
+                                        : 0);
     work += effort.work;
     ++i;
   }
@@ -130,7 +134,7 @@ double Speeds::measure(std::span<const Effort> efforts, std::span<double> slowne
   }
   const double mean = std::reduce(surprises.begin(), surprises.end()) / surprises.size();
   for (size_t i = 0; i < surprises.size(); ++i) slowness[i] = slowness_[i] * surprises[i] / mean;
-  return usual * work / efforts.size();
+  return std::pow(usual, 1 / kSpread) * work / efforts.size();
 }
 
 void Speeds::learn(std::span<const double> slowness, double rate) {

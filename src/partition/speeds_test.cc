@@ -29,7 +29,8 @@ class Fleet {
     return last * speed / nodes_.size();
   }
 
-  // Each stretch takes a machine of slowness 1 a tenth of a second for an even share.
+  // Each stretch takes a machine of slowness 1 a tenth of a second for an even share. It shows
+  // a little less than the whole difference, as on real machines.
   void work(int stretches) {
     std::lognormal_distribution<> noise(0, 0.3);
     for (int stretch = 0; stretch < stretches; ++stretch) {
@@ -39,7 +40,8 @@ class Fleet {
       for (size_t i = 0; const double share : shares()) {
         const double pause = random_() % 1000 < pauses_in_1000 ? 3 : 0;
         efforts.push_back(
-            {share, from_seconds(0.1 * share * slowness[i++] * noise(random_) + pause)});
+            {share,
+             from_seconds(0.1 * share * std::pow(slowness[i++], 0.85) * noise(random_) + pause)});
         holdings.push_back({share * cells, share * cells / room, share * sealed});
       }
       if (const auto next = speeds_.note(efforts, holdings, weights)) {
