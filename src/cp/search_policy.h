@@ -60,6 +60,10 @@ struct EffortPolicy {
   int most_runs = 5;
   double unsettled = 0.01;
   double worth_a_longer_run = 0.15;
+  // If a member sweeps so many cells, a version does not wait for a run that gains under the second
+  // figure. That gain is owed, and a later refresh collects it.
+  double dear_sweep = 2e7;
+  double worth_a_dear_run = 0.4;
 
   // ALS stops once a sweep moves the fit by under this share of itself.
   double settled = 1e-5;

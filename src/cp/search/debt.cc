@@ -74,15 +74,22 @@ double Debt::most_unswept() const {
                                                         : policy_.check.most_unswept);
 }
 
+// However little the last sweeps gained, the next is taken to be worth it after `most_unswept`.
+double Debt::pace() const {
+  return std::max(figures_.pace, policy_.check.worth_sweeping * allowance_ / most_unswept());
+}
+
+double Debt::change_that_owes(double debt) const {
+  return (debt + policy_.check.worth_sweeping * allowance_) / pace();
+}
+
 // What a sweep would gain beyond that for which it falls due, which the gate's margin covers.
-// However little the last ones gained, the next is taken to be worth it after `most_unswept`.
 // A search may leave a crowded model short by the whole margin, so that one owes it all.
 double Debt::of_rows() const {
   const Accounts& accounts = summary_.accounts;
   const double due = policy_.check.worth_sweeping * allowance_;
-  const double pace = std::max(figures_.pace, due / most_unswept());
   const double absorbed = values_ == tensor::Values::kCount ? kAbsorbedCounts : 0;
-  return std::max(pace * unsearched() - (is_crowded(grams_) ? 0 : due), 0.0) +
+  return std::max(pace() * unsearched() - (is_crowded(grams_) ? 0 : due), 0.0) +
          absorbed * (accounts.now.unexplained - accounts.swept.unexplained);
 }
 

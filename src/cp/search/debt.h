@@ -34,6 +34,7 @@ class Debt {
 
   double changed_since_sweep() const { return summary_.accounts.now.changed - figures_.swept; }
   double unsearched() const { return watch_.unsearched + changed_since_sweep(); }
+  double change_that_owes(double debt) const;  // Until the next sweep, whatever checks find.
   bool calls_for_thorough_search() const;
   bool sweep_pays() const;
   bool is_calm() const;  // Whether the tensor is large, and sweeps have lately gained little.
@@ -45,6 +46,7 @@ class Debt {
 
  private:
   double most_unswept() const;
+  double pace() const;
   double of_rows() const;
   double best_of_probes() const;
   std::vector<Holes> all_holes() const;

@@ -43,6 +43,7 @@ Improved left_out(Search& search) {
 // What the root has found on a core.
 struct Verdict {
   double lead = 0;
+  double least_lead = 0;  // That is worth a lift.
   bool is_worth_lifting = false;
   Searched searched;
   Improved left_out;
@@ -156,7 +157,7 @@ class Improver {
       note(std::move(contests), found, gained);
     }
     // Chance explains what a conclusive lift has not collected, unless its sweeps still gain.
-    follow_up(gained, verdict.is_conclusive && gained < kIdleGain * allowance() ? 0 : uncollected);
+    found.undone = follow_up(gained, verdict.is_conclusive && gained < kIdleGain * allowance() ? 0 : uncollected);
     found.was_coarse = is_coarse(grain);
     return found;
   }
@@ -190,6 +191,7 @@ class Improver {
     Verdict verdict{.searched = run_plan(search, effort, seed_, [this] { show_life(); }),
                     .left_out = left_out(search)};
     verdict.lead = als.cost(base) - als.cost(search.best());
+    verdict.least_lead = least;
     verdict.is_worth_lifting = verdict.searched.is_preferred || verdict.lead > least;
     if (verdict.lead > least) add_reserves(core, base, search, verdict);
     found = std::move(search.best());
@@ -237,19 +239,22 @@ class Improver {
     model_.rows.copies.clear();
     Factors wide = core.lifted(model_, base, found);
     als_.solve_every_host(wide, Care::kCoarse);
-    note(hold_open_contest(als_, model_, std::move(wide)), verdict.left_out, gained);
+    // Its rows are not yet swept, so it promises less than it would gain.
+    note(hold_open_contest(als_, model_, std::move(wide), verdict.least_lead / 2), verdict.left_out, gained);
     return before - als_.cost(model_);
   }
 
   // One sweep leaves a much changed model unsettled. One that creeps has settled on the core, so it
-  // gets long runs on all cells only if its lift has lost much of that.
-  void follow_up(double gained, double uncollected) {
-    if (team_.agree(uncollected > policy_.worth_another * allowance() && has_room()))
-      settle(als_, model_, gained);
+  // gets long runs on all cells only if its lift has lost much of that. Returns what they
+  // have left undone.
+  double follow_up(double gained, double uncollected) {
+    const bool settles = team_.agree(uncollected > policy_.worth_another * allowance() && has_room());
+    const double undone = settles ? settle(als_, model_, gained) : 0;
     for (int done = 0; done < policy_.most_follow_ups; ++done) {
-      if (!team_.agree(gained > policy_.worth_another * allowance())) return;
+      if (!team_.agree(gained > policy_.worth_another * allowance())) break;
       gained = als_.sweep_every_label(model_, Care::kFinal).of_others;
     }
+    return undone;
   }
 
   Als& als_;

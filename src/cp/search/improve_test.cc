@@ -117,6 +117,52 @@ TEST(Improve, ACoarseCoreListsNoPatternUnderItsGrain) {
   for (const std::string& patterns : listed) EXPECT_EQ(std::stoi(patterns), 0);
 }
 
+// Two components that cancel fit three scans that cross, but ALS only creeps there.
+TEST(Improve, DearSweepsStopEarlyAndReportWhatIsLeft) {
+  tensor::Entries flows(4);
+  for (uint64_t i = 0; i < 3000; ++i) {
+    flows.append({key(0), key(i), key(0), key(0)}, 1);
+    flows.append({key(i), key(0), key(0), key(0)}, 1);
+    flows.append({key(0), key(0), key(i), key(0)}, 1);
+  }
+  flows.append(noise(9000, 1, 100'000, 1));
+  const auto settled = [&](double dear_sweep) {
+    const SearchPolicy search{.effort = {.worth_a_longer_run = 0.02, .dear_sweep = dear_sweep}};
+    Alone it(flows, tensor::Values::kBinary, {.rank = 2, .search = &search});
+    for (int mode = 0; mode < 4; ++mode) {
+      const std::span<const Key> keys = it.als.layout().keys(mode);
+      tensor::Matrix& rows = it.model.rows.own[mode];
+      for (size_t i = 0; i < keys.size(); ++i) {
+        rows(i, 0) = keys[i] == key(0) ? 1 : mode < kTime ? 0.005F : 0;
+        rows(i, 1) = keys[i] == key(0) ? -1 : 0;
+      }
+    }
+    it.model = it.als.factors(it.model.rows);
+    it.als.sweep(it.model);
+    const double undone = settle(it.als, it.model, HUGE_VAL);
+    return std::pair(it.als.cost(it.model), undone);
+  };
+  const auto [least_cost, none] = settled(HUGE_VAL);
+  const auto [cost, undone] = settled(0);
+  EXPECT_EQ(none, 0);
+  EXPECT_GT(cost, least_cost);
+  EXPECT_GE(undone, cost - least_cost);
+}
+
+TEST(Improve, WhatIsLeftUndoneIsOwedAndCallsForARefresh) {
+  Replay replay({.settings = {.rank = 4, .effort = 0}});
+  replay.ingest(communities(8));
+  const Summary& summary = replay.summary();
+  Watch watch = *replay.members()[0].model.watch;
+  const Settings settings{.rank = 4};
+  const Debt debt(settings, summary, watch, tensor::Values::kLog1p);
+  const double before = debt.energy();
+  ASSERT_FALSE(debt.sweep_pays());
+  watch.figures.swept -= debt.change_that_owes(0.3 * allowance(summary));
+  EXPECT_GE(debt.energy() - before, 0.299 * allowance(summary));
+  EXPECT_TRUE(debt.sweep_pays());
+}
+
 TEST(Improve, FewerScoutsGoOutTogetherIfTheirRowsDoNotFitTheMemory) {
   const SearchPolicy search{.core = {.work = 1000, .most_finer = 1}};
   for (const auto [bytes, fewest, most] : {std::tuple(1e9, 17, 32), {1e3, 1, 16}}) {

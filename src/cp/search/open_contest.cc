@@ -60,7 +60,8 @@ class Contests {
     return std::move(result_);
   }
 
-  OpenContests run_one(Factors wide) {
+  OpenContests run_one(Factors wide, double least_gain) {
+    least_gain_ = least_gain;
     judge(std::move(wide));
     return std::move(result_);
   }
@@ -184,7 +185,7 @@ class Contests {
     Pruning pruning{.best_scout = std::ranges::max(std::span(worth).subspan(rank_))};
     std::ranges::sort(worth, std::greater());
     pruning.rivals.assign(worth.begin() + rank_, worth.end());
-    if (promised > 0 && std::max(promised, at_stake(pruning.best_scout)) > kIdleGain * allowance())
+    if (promised > least_gain_ && std::max(promised, at_stake(pruning.best_scout)) > kIdleGain * allowance())
       pruning.mix = flattened(mix);
     return pruning;
   }
@@ -212,6 +213,7 @@ class Contests {
   const size_t rank_ = model_.width();
   const size_t full_party_ = team_.agree(search_scouts(rank_, als_.values()));
   tensor::Cells sifted_;  // This member's cells in which seeds are sought.
+  double least_gain_ = 0;
   std::vector<Seed> tried_;
   OpenContests result_;
 };
@@ -222,8 +224,8 @@ OpenContests hold_open_contests(const Als& als, Factors& model, int idle_parties
   return Contests(als, model, seed).run(idle_parties);
 }
 
-OpenContests hold_open_contest(const Als& als, Factors& model, Factors wide) {
-  return Contests(als, model, /*seed=*/0).run_one(std::move(wide));
+OpenContests hold_open_contest(const Als& als, Factors& model, Factors wide, double least_gain) {
+  return Contests(als, model, /*seed=*/0).run_one(std::move(wide), least_gain);
 }
 
 // The model, the widened one and the challenger are held at once, each with its copies.

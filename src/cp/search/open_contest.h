@@ -17,8 +17,9 @@ struct OpenContests {
 // before and afterwards. Collective.
 OpenContests hold_open_contests(const Als& als, Factors& model, int idle_parties, uint64_t seed);
 
-// One contest with a wider model that a core has led to, in which every host has been solved.
-OpenContests hold_open_contest(const Als& als, Factors& model, Factors wide);
+// One contest with a wider model that a core has led to, in which every host has been solved. It
+// makes no sweep unless that promises `least_gain`.
+OpenContests hold_open_contest(const Als& als, Factors& model, Factors wide, double least_gain);
 
 // How many further columns this member's memory allows. Local.
 size_t affordable_scouts(const Als& als, const Factors& model);

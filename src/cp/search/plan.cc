@@ -287,15 +287,16 @@ bool creeps(const Als& als, const Factors& model) {
          inflation(model.grams) > als.settings().search->effort.tangled;
 }
 
-void settle(const Als& als, Factors& model, double gained) {
+double settle(const Als& als, Factors& model, double gained) {
   const EffortPolicy& policy = als.settings().search->effort;
   const bool is_slow = creeps(als, model);
   const auto exceeds = [&](double share) {
     return als.layout().team().agree(is_slow &&
                                      gained > share * allowance(als.fit(model), als.energy()));
   };
+  if (!exceeds(policy.unsettled)) return 0;
+  const bool is_dear = als.layout().team().agree(als.layout().cells().pieces() > policy.dear_sweep);
   for (int done = 0; done < policy.most_runs; ++done) {
-    if (!exceeds(done == 0 ? policy.unsettled : policy.worth_a_longer_run)) return;
     const double before = als.cost(model);
     als.accelerate(model, policy.paid_sweeps << done,
                    done == 0 ? policy.settled_start : policy.settled);
@@ -305,7 +306,10 @@ void settle(const Als& als, Factors& model, double gained) {
                     policy.paid_sweeps << done, als.nonzeros(),
                     gained / allowance(als.fit(model), als.energy()));
     }
+    if (!exceeds(policy.worth_a_longer_run)) return 0;
+    if (is_dear && !exceeds(policy.worth_a_dear_run)) break;
   }
+  return gained;
 }
 
 }  // namespace tidecp::cp

@@ -36,7 +36,8 @@ Searched run_plan(Search& search, Effort effort, uint64_t seed, absl::FunctionRe
 // Whether ALS may go on gaining for long, as it does where components cancel, and on raw counts.
 bool creeps(const Als& als, const Factors& model);
 
-// Sweeps such a model, whose last sweep has gained this much, for as long as that pays. Collective.
-void settle(const Als& als, Factors& model, double gained);
+// Sweeps such a model, whose last sweep has gained this much, for as long as that pays.
+// Returns the energy that it has left to gain, by the last run, if that is much. Collective.
+double settle(const Als& als, Factors& model, double gained);
 
 }  // namespace tidecp::cp

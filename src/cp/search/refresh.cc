@@ -117,7 +117,7 @@ class Refresher {
   void weigh_changes();
   Swept search_all(Context context, const Model& frozen, const tensor::Cells& all, bool expired);
   void note_pace(const Summary& summary, double gain, Watch& watch) const;
-  void settle(Summary& summary, Watch& watch) const;
+  void settle(Summary& summary, Watch& watch, double undone) const;
 
   const Context context_;
   const Model& frozen_;
@@ -216,7 +216,7 @@ void Refresher::note_pace(const Summary& summary, double gain, Watch& watch) con
 }
 
 // Opens the gate on a model that was just swept.
-void Refresher::settle(Summary& summary, Watch& watch) const {
+void Refresher::settle(Summary& summary, Watch& watch, double undone) const {
   const double bins = effort_.small ? 0 : bins_worth(summary);
   Accounts& accounts = summary.accounts;
   // The better the fit, the more a given error in the residual's energy moves it. Near 1 most of
@@ -233,7 +233,8 @@ void Refresher::settle(Summary& summary, Watch& watch) const {
   reopen_books(summary);
   watch.figures.looked = accounts.now;
   watch.figures.swept = accounts.now.changed;
-  accounts = debt(summary, watch).cleared(0);
+  if (undone > 0) watch.figures.swept -= debt(summary, watch).change_that_owes(undone);
+  accounts = debt(summary, watch).cleared(undone);
 }
 
 Refreshed Refresher::sweep(bool expired) {
@@ -264,7 +265,7 @@ Refreshed Refresher::sweep(bool expired) {
   if (team_.is_root()) {
     // A component that takes the place of an expired one says nothing about the time before.
     note_pace(summary, expired && summary.next_id != summary_.next_id ? 0 : found.gain, watch);
-    settle(summary, watch);
+    settle(summary, watch, found.undone);
   }
   std::tie(summary, watch.figures) = team_.agree(std::pair(summary, watch.figures));
   expect_shape(summary, context_.settings);
