@@ -29,12 +29,16 @@ To get such cores on one machine we gave the generator's services 29 times the s
 
 | Change | Why | What it gained by itself |
 |---|---|---|
-| **Reserves.** If sampling may have moved a tenth of an allowance across the bar, the lift carries up to 32 runners-up. All cells solve their hosts, and the exact Gram matrices choose | With ten hosts at each end, an energy is off by almost half. Cores led by 0.4 to 3.5 allowances and their lifts gained 0 to 2, as on [1,000 nodes](four-billion-on-1000-nodes.md). Each false lead bought more cores and three or four contests | Eight refreshes of 14M to 28M cells on four seeds took 54, 39, 33, 31, 29, 12, 7 and 7 s before, and 7 to 11 s now. Their fits differ by -0.0001 to +0.0007 |
+| **Reserves.** If sampling may have moved 0.3 allowances across the bar, or 0.05 from 200M cells on, the lift carries up to 32 runners-up. All cells solve their hosts, and the exact Gram matrices choose | With ten hosts at each end, an energy is off by almost half. Cores led by 0.4 to 3.5 allowances and their lifts gained 0 to 2, as on [1,000 nodes](four-billion-on-1000-nodes.md). Each false lead bought more cores and three or four contests | Eight refreshes of 14M to 28M cells on four seeds took 54, 39, 33, 31, 29, 12, 7 and 7 s before, and 7 to 11 s now. Their fits differ by -0.0001 to +0.0007 |
 | A huge tensor's core is first drawn too large, and then thinned | Its size was foreseen from 20,000 cells. At 30G each stands for 1.5M, more than the whole core, so the size was exponentially distributed. Only one that was too large was mended | That is the 666,000 above. By that law 28% of cores at 30G had under 500,000 cells |
 | A core grows toward a grain of 0.125, up to three times its size and a hundredth of the tensor | At the usual size it is 0.20, and a model from earlier in a load raises that | 2.5M cells and a grain of 0.12. The search takes twice as long |
-| A search's core shrinks toward a grain of 0.06, down to 0.3 of its size | An inventory lists nothing finer. Looks keep their size, since no lift corrects their noise | Refreshes of 11M to 13M cells took 3.9, 3.2 and 3.4 s for 6.0, 3.8 and 4.7 |
+| A search's core shrinks toward a grain of 0.04, down to 0.3 of its size | An inventory lists nothing near that. Looks keep their size, since no lift corrects their noise | Refreshes of 11M to 13M cells took 3.9, 3.2 and 3.4 s for 6.0, 3.8 and 4.7 |
 | A coarse core reports no find under its grain | Beside a dense service its inventory listed 1,000 patterns of chance, and each lift gained nothing | Eight refreshes of 3.4M to 4M cells took 14.5 s for 22.6 |
 | An open contest seeks its seeds in 4M of a member's cells, or enough that a pattern which matters has 500 | On the real machines the sieve for long fibers was 82% of a contest, and 600 cells shared each of its sums | Not measured at that size |
+
+With only the first two changes, the same 12 machines made each refresh with one core and one lift. The load's took 135 s, and its core led by 3.9 allowances, of which the lift gained 2.6. An expiry's took 188 s beside a feed, for a lead of 0.39 and a gain of 0.06. Such a lift now ends before its sweep.
+
+**The budget.** On a member with 20M cells, a run of sweeps follows only one that gained 0.4 allowances, and not 0.15. The last run's gain is then owed, as is that of a fifth run on any tensor, which used to be forgotten. It is booked as change since the last sweep, so it outlives failures, no check clears it, and it calls for the next refresh. A hard limit on sweeps was rejected on paper: a model that still gains an allowance cannot be published anyway. No run of ours reached this budget outside its test.
 
 A lift with reserves ends the search even if its lead is not collected. It has weighed every pattern that showed half of what matters, so a false lead has displaced nothing. If those patterns do not fit in its columns, open contests follow as before.
 
@@ -43,6 +47,8 @@ A lift with reserves ends the search even if its lead is not collected. It has w
 **Reserves from half of what matters were too few.** On 40 square communities, 5 of 30 seeds fell short, to 0.986 of the best model. From a quarter on, one had 0.997 and the others 1.000. Cores and contests without reserves had 1.000 in all, in 204 steps over all cells against 30 lifts.
 
 **A search that had unfolded a pair got no reserves** at first, and nor did one whose weakest component was far below the others. Both are common in a load.
+
+**A grain of 0.06 for small tensors gained nothing at 40M cells:** 0.48 us an entry for 0.49. The servers were then sampled too, and the reserves that this called for took a third more memory.
 
 **Twice the seeds in an inventory's party** took it from about 12 parties to 10, and looks from 1.22 to 1.33 us an entry. Its last parties each add one pattern that is near its bar.
 

@@ -96,6 +96,7 @@ struct CorePolicy {
   double worth_another = 0.3;  // Core, or sweep.
   double growth_of_another = 0.1;
   double much_finer = 1.4;
+  double huge_cells = 2e8;
   int most_cores = 4;
   int most_follow_ups = 3;
 };

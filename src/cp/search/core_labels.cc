@@ -25,9 +25,9 @@ constexpr double kMostFineness = 64'000;
 constexpr double kWantedGrain = 0.5;
 constexpr double kLeastShrinking = 100;
 
-// A core need show no pattern under this share of those that matter, or of a decisive one: an
-// inventory lists none. It keeps the second share of its usual size even so.
-constexpr double kAmpleGrain = 0.25;
+// A core need show no pattern under this share of those that matter, or of a decisive one, which is
+// half of what an inventory lists. It keeps the second share of its usual size even so.
+constexpr double kAmpleGrain = 0.16;
 constexpr double kLeastShare = 0.3;
 
 // The team's cells from which the size of a large core is foreseen.

@@ -157,7 +157,8 @@ class Improver {
       note(std::move(contests), found, gained);
     }
     // Chance explains what a conclusive lift has not collected, unless its sweeps still gain.
-    found.undone = follow_up(gained, verdict.is_conclusive && gained < kIdleGain * allowance() ? 0 : uncollected);
+    found.undone = follow_up(
+        gained, verdict.is_conclusive && gained < kIdleGain * allowance() ? 0 : uncollected);
     found.was_coarse = is_coarse(grain);
     return found;
   }
@@ -204,8 +205,12 @@ class Improver {
     const Factors& best = search.best();
     const double matters =
         als_.energy() / fineness_for(best.grams, core.als().fit(best), als_.energy());
+    // In a huge tensor no label of a weak pattern is heavy, so raking corrects less than it seems
+    // to.
+    const bool is_huge = als_.nonzeros() > policy_.huge_cells;
+    const double bearable = is_huge ? kIdleGain : policy_.worth_another;
     if (resolution(core.grain()) > matters ||
-        search.sampling_error(matters) < kClearWin * search.allowance())
+        search.sampling_error(matters) < bearable * search.allowance())
       return;
     auto [wide, is_complete] =
         search.with_reserves(base, matters / 4, affordable_scouts(als_, model_));
@@ -240,7 +245,8 @@ class Improver {
     Factors wide = core.lifted(model_, base, found);
     als_.solve_every_host(wide, Care::kCoarse);
     // Its rows are not yet swept, so it promises less than it would gain.
-    note(hold_open_contest(als_, model_, std::move(wide), verdict.least_lead / 2), verdict.left_out, gained);
+    note(hold_open_contest(als_, model_, std::move(wide), verdict.least_lead / 2), verdict.left_out,
+         gained);
     return before - als_.cost(model_);
   }
 
@@ -248,7 +254,8 @@ class Improver {
   // gets long runs on all cells only if its lift has lost much of that. Returns what they
   // have left undone.
   double follow_up(double gained, double uncollected) {
-    const bool settles = team_.agree(uncollected > policy_.worth_another * allowance() && has_room());
+    const bool settles =
+        team_.agree(uncollected > policy_.worth_another * allowance() && has_room());
     const double undone = settles ? settle(als_, model_, gained) : 0;
     for (int done = 0; done < policy_.most_follow_ups; ++done) {
       if (!team_.agree(gained > policy_.worth_another * allowance())) break;

@@ -17,7 +17,7 @@ struct Improved {
   std::vector<Holes> holes;    // Theirs.
   double futile = 0;           // See negative.h.
   std::optional<double> unlisted;  // Of its inventory, if it has taken one. See inventory.h.
-  double undone = 0;  // What more sweeps would have gained. It stays owed.
+  double undone = 0;               // What more sweeps would have gained. It stays owed.
   bool was_coarse = false;         // Its last core. See core_labels.h.
 };
 

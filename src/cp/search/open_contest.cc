@@ -185,7 +185,8 @@ class Contests {
     Pruning pruning{.best_scout = std::ranges::max(std::span(worth).subspan(rank_))};
     std::ranges::sort(worth, std::greater());
     pruning.rivals.assign(worth.begin() + rank_, worth.end());
-    if (promised > least_gain_ && std::max(promised, at_stake(pruning.best_scout)) > kIdleGain * allowance())
+    if (promised > least_gain_ &&
+        std::max(promised, at_stake(pruning.best_scout)) > kIdleGain * allowance())
       pruning.mix = flattened(mix);
     return pruning;
   }
