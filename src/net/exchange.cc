@@ -188,9 +188,9 @@ Bytes reduce_by_hubs(Mailbox& mailbox, const Hubs& hubs, Bytes mine, Team::Merge
 Bytes broadcast_by_hubs(Mailbox& mailbox, const Hubs& hubs, Bytes value) {
   const size_t self = mailbox.seat();
   const auto pass_on = [&](std::optional<size_t> sender, std::vector<size_t> receivers) {
-    if (sender) value = std::move(mailbox.receive(mailbox.next_step(), {*sender}).front());
+    if (sender) value = mailbox.take_from(*sender);
     std::erase_if(receivers, [&](size_t seat) { return seat == self || seat == 0; });
-    mailbox.send_to_each(receivers, value);
+    mailbox.pass_on(receivers, value);
   };
   const size_t hub = hubs.hub_of(self);
   pass_on(self != 0 && self == hub ? std::optional<size_t>(0) : std::nullopt,

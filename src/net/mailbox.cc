@@ -9,6 +9,7 @@ constexpr size_t kChunkBytes = (size_t{1} << 20) - 64;  // With its header, with
 constexpr size_t kThrottledChunkBytes = (size_t{64} << 10) - 64;
 constexpr size_t kLeastThrottledBytes = size_t{4} << 10;
 constexpr Duration kLongestWork = 2s;
+constexpr int kClocksPartOneIn = 2000;  // At most.
 constexpr Step kNoStep = ~Step{0};
 
 Bytes join_chunks(std::vector<Payload> chunks) {
@@ -54,9 +55,31 @@ void Mailbox::dial(std::span<const size_t> seats) {
   for (const size_t seat : seats) env_.network().dial(members_[seat], lane_);
 }
 
-Duration Mailbox::take_waking() {
-  return std::exchange(waking_, {}) / std::max(std::exchange(wakes_, 0), 1);
+void Mailbox::pass_on(std::span<const size_t> seats, Bytes& value) {
+  const int64_t now = env_.now().time_since_epoch().count();
+  value.append(reinterpret_cast<const char*>(&now), sizeof(now));
+  send_to_each(seats, value);
+  value.resize(value.size() - sizeof(now));
 }
+
+// A machine that was held up as a whole cannot tell that from its own clock. A large value is late
+// for its size.
+Bytes Mailbox::take_from(size_t seat) {
+  Bytes value = std::move(receive(next_step_, {seat}).front());
+  int64_t sent_at = 0;
+  if (value.size() < sizeof(sent_at)) throw Error(Code::kCorrupt, "a broadcast lacks its time");
+  value.copy(reinterpret_cast<char*>(&sent_at), sizeof(sent_at), value.size() - sizeof(sent_at));
+  value.resize(value.size() - sizeof(sent_at));
+  if (value.size() >= office_.rpc().topology().worth_a_message_bytes) return value;
+  const Time now = env_.now();
+  const Duration lag = now - Time(Duration(sent_at));
+  auto& [least, as_of] = quickest_.try_emplace(seat, lag, now).first->second;
+  least = std::min(lag, least + (now - std::exchange(as_of, now)) / kClocksPartOneIn);
+  waking_ = std::max(waking_, lag - least);
+  return value;
+}
+
+Duration Mailbox::take_waking() { return std::exchange(waking_, {}); }
 
 Step Mailbox::send_in_bulk(const std::vector<Outgoing>& parcels) {
   return send(parcels, may_throttle_);
@@ -182,10 +205,6 @@ void Mailbox::watch(Step step, absl::FunctionRef<bool()> ready) {
     box_->changed->wait(next_ping);
     const Time before = std::exchange(now, env_.now());
     waited_ += now - before;
-  }
-  if (const auto completed_at = std::exchange(box_->completed_at, {})) {
-    waking_ += now - *completed_at;
-    ++wakes_;
   }
   resumed_at_ = now;
   box_->awaited.clear();

@@ -39,7 +39,11 @@ class Mailbox {
   // Its time until it next receives is spent for others, and counts as waiting.
   void note_relaying() { is_relaying_ = true; }
 
-  // How long it typically took this member to run again after a wait, since this was last called.
+  // A step of a broadcast: sends the value to these seats, with the time, or takes it from that.
+  void pass_on(std::span<const size_t> seats, Bytes& value);
+  Bytes take_from(size_t seat);
+
+  // The most that take_from() has returned later than it could have, since this was last called.
   Duration take_waking();
 
   void abandon() { box_->end("this node gave it up"); }
@@ -86,8 +90,10 @@ class Mailbox {
   std::optional<NodeId> suspect_;
   Duration waited_{};
   Time resumed_at_ = env_.now();
+  // By seat, when a value that left there at time zero could have been taken here at the earliest,
+  // and as of when. The two clocks have nothing in common.
+  absl::flat_hash_map<size_t, std::pair<Duration, Time>> quickest_;
   Duration waking_{};
-  int wakes_ = 0;
   bool is_relaying_ = false;
   bool is_apart_ = false;
   bool may_throttle_ = false;

@@ -111,9 +111,7 @@ void PostOffice::store(NodeId from, Lane lane, const Chunk& chunk, Payload paylo
   Parcel& parcel = box->parcels[{chunk.step, from}];
   parcel.add(chunk, std::move(payload));
   if (!parcel.is_whole() || chunk.step != box->awaited_step) return;
-  if (box->awaited.erase(from) == 0 || !box->awaited.empty()) return;
-  box->completed_at = rpc_.env().now();
-  box->changed->notify();
+  if (box->awaited.erase(from) > 0 && box->awaited.empty()) box->changed->notify();
 }
 
 Delivery PostOffice::follow_up(StreamId stream) {

@@ -102,7 +102,6 @@ struct Box {
   // While the member waits: for whom.
   absl::btree_map<NodeId, Wait> awaited;
   Step awaited_step = 0;
-  std::optional<Time> completed_at;  // When the last of their parcels came.
   std::unique_ptr<Signal> changed;
 };
 

@@ -28,10 +28,16 @@ TEST_F(HubChoiceTest, ReplacesThoseThatWorkSlowlyOrWakeLate) {
   EXPECT_EQ(choose(), (std::vector<size_t>{2, 5, 7}));
 }
 
+TEST_F(HubChoiceTest, KeepsHubsThatAreAsPromptAsMostWorkers) {
+  tallies_[3].applying = 1ms;
+  EXPECT_TRUE(choose().empty());
+}
+
 TEST_F(HubChoiceTest, TakesNoWorkerForPromptThatHasLittleToDo) {
+  tallies_[4].applying = tallies_[7].applying = 30ms;
   tallies_[3] = {.arrived = 0, .waking = 100us};
   tallies_[6] = {.arrived = 100, .applying = 3ms, .waking = 100us};
-  EXPECT_TRUE(choose().empty());
+  EXPECT_EQ(choose(), (std::vector<size_t>{1, 5, 8}));
 }
 
 }  // namespace

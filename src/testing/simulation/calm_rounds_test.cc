@@ -138,17 +138,34 @@ TEST_P(CalmRounds, TakeFewHopsOnTheRoutesOfAThousand) {
   EXPECT_LE(median_hops(), 7);
 }
 
-// The first hubs are slow machines.
+// The first hubs are machines that stall as a whole, for half of the time.
 TEST_P(CalmRounds, MakeWayForPrompterHubs) {
   load(27, {});
-  for (const NodeId node : cluster().members()) world().fabric().delay(node, 0s, Lane::kRound);
+  for (const NodeId node : cluster().members()) world().fabric().delay(node, 1ms, Lane::kRound);
   const net::Hubs hubs(27);
   for (const size_t seat : hubs.seats()) {
-    world().machine(seat).conditions().compute = 100us;
-    world().machine(seat).set_slowness(50);
+    world().spawn([&world = world(), seat] {
+      for (;; world.run_for(world.random().between(0s, 2 * kHop))) {
+        world.machine(seat).pause();
+        world.run_for(world.random().between(0s, 2 * kHop));
+        world.machine(seat).resume();
+      }
+    });
   }
-  const Duration first = publish_next();
-  EXPECT_LT(median_hops() * kHop, first * 2 / 3);
+  for (int round = 0; round < 30; ++round) publish_next();
+
+  std::map<NodeId, std::set<NodeId>> receivers;
+  world().fabric().set_filter([&](NodeId from, NodeId to, Lane lane, BytesView /*message*/) {
+    if (lane == Lane::kRound) receivers[from].insert(to);
+    return true;
+  });
+  publish_next();
+  world().fabric().set_filter(nullptr);
+  // Others send only to their hub, to the stripe's writer, and along the ring of backups.
+  for (const size_t seat : hubs.seats()) {
+    if (seat != state().catalog.stripe(state().catalog.last()).writer)
+      EXPECT_LE(receivers[seat].size(), 4) << seat;
+  }
 }
 
 TEST_P(CalmRounds, OutliveACrashOfAllBeforeTheSumHasComeBack) {
