@@ -6,8 +6,18 @@
 
 namespace tidecp::net {
 
+namespace {
+
+// The square root takes the fewest messages. But a few hubs would each have much of a round to
+// merge.
+size_t count_groups(size_t members) {
+  return std::max<size_t>(std::ceil(std::sqrt(members)), std::min<size_t>(members / 4, 12));
+}
+
+}  // namespace
+
 Hubs::Hubs(size_t members, std::vector<size_t> chosen)
-    : members_(members), groups_(std::ceil(std::sqrt(members))), seats_(std::move(chosen)) {
+    : members_(members), groups_(count_groups(members)), seats_(std::move(chosen)) {
   for (size_t group = seats_.empty() ? 0 : groups_; group < groups_; ++group)
     seats_.push_back((first_of(group) + first_of(group + 1)) / 2);
   bool fits = seats_.size() == groups_;

@@ -4,7 +4,7 @@
 
 namespace tidecp::net {
 
-// A team's seats, cut into about as many *groups* as a group has seats, and the *hub* of each: the
+// A team's seats, cut into *groups* of adjacent ones, and the *hub* of each: the
 // member that relays for it. A small value goes to the sender's hub, to the receiver's hub, and to
 // the receiver. So other members send one message and get one, and none waits for them twice.
 //

@@ -1,5 +1,6 @@
 #include "versions/coded_rows.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
@@ -134,7 +135,14 @@ void CodedRows::stage(Team& team, const RowCode& code, Version version, const fa
       if (sent.expired()) retired.push_back(serial);
     }
     for (const uint64_t serial : retired) stream.sent.erase(serial);
+    ++stagings_;
   });
+  const absl::Cleanup end = [this] {
+    env_.locked([this] {
+      --stagings_;
+      has_staged_->notify();
+    });
+  };
   const SharedBase staged = deal(team, code, version, rows, base.get(), std::move(retired));
   env_.locked([&] {
     Stream& stream = streams_[code.attempt];
@@ -247,7 +255,16 @@ void CodedRows::receive(const Team& team, uint64_t attempt, std::optional<Versio
     parcels.emplace_back(team.members()[seat],
                          wire::decode<Parcel>(std::exchange(incoming[seat], {})));
   }
+  const auto has_base = [&](const std::pair<NodeId, Parcel>& it) {
+    const auto stream = streams_.find(attempt);
+    return !it.second.base || (stream != streams_.end() &&
+                               stream->second.received.contains({it.first, *it.second.base}));
+  };
   env_.locked([&] {
+    // A job's patch may build on rows that its owner has staged, and that are still on their way.
+    has_staged_->wait_until(kNever, [&] {
+      return version || stagings_ == 0 || std::ranges::all_of(parcels, has_base);
+    });
     if (attempt < current_attempt_) return;
     auto& received = streams_[attempt].received;
     for (auto& [owner, parcel] : parcels) {

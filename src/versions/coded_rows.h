@@ -98,6 +98,8 @@ class CodedRows {
   net::Rpc& rpc_;
   Env& env_;
   const Policy policy_;
+  const std::unique_ptr<Signal> has_staged_ = env_.make_signal();
+  int stagings_ = 0;  // That are under way.
   uint64_t last_serial_ = 0;
   uint64_t current_attempt_ = 0;
   std::map<uint64_t, Stream> streams_;  // By attempt.

@@ -29,11 +29,11 @@ void HubChoice::note_round(std::span<const Tally> by_seat) {
     entries = kKept * entries + tally.arrived;
   }
   rounds_ = kKept * rounds_ + 1;
-  ++rounds_unchanged_;
+  rest_ = std::max(rest_ - 1, 0);
 }
 
 std::vector<size_t> HubChoice::improve(const net::Hubs& hubs) {
-  if (rounds_unchanged_ < kRoundsRemembered / 4) return {};
+  if (rest_ > 0) return {};
   double usual_entries = 0;
   for (const Record& record : records_) usual_entries += record.entries / records_.size();
   // A worker with a small share has little to do, and may have got it for being slow.
@@ -53,7 +53,7 @@ std::vector<size_t> HubChoice::improve(const net::Hubs& hubs) {
     if (delay(hub) > std::max(kSlowness * delay(best) + kLeastGainSeconds, usual)) hub = best;
   }
   if (seats == hubs.seats()) return {};
-  rounds_unchanged_ = 0;
+  rest_ = kRoundsRemembered;
   spdlog::debug("the hubs are now the seats {}", fmt::join(seats, ", "));
   return seats;
 }

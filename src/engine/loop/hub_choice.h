@@ -23,7 +23,7 @@ class HubChoice {
 
   std::vector<Record> records_;  // By seat.
   double rounds_ = 0;
-  int rounds_unchanged_ = 0;
+  int rest_ = 4;  // The rounds until hubs may change.
 };
 
 }  // namespace tidecp::engine
