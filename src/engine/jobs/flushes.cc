@@ -13,8 +13,6 @@ constexpr double kBesideRefresh = 1.75;  // Of cp::flush_urgency().
 // It is above the most that haste gives a flush from its start.
 constexpr double kPressing = 2.1;
 
-constexpr int kMostRoundsAtJoin = 2;
-
 // The hosts rest so many times as long as their last job took, unless it found rows that lag.
 constexpr int kHostsRest = 8;
 
@@ -32,16 +30,13 @@ void Flushes::plan(Plan& plan) {
     const bool awaited = plan.share.lacks_files ? cp::is_waiting(model) : cp::awaits_flush(model);
     command_.start = schedule_.take(plan.now(), {awaited, urgency >= 1, !plan.lacks_stripes()});
   }
-  if (command_.start) {
-    missed_rounds_ = 0;
-    missed_before_ = INT_MAX;
-  }
   plan.jobs.presses |= urgency > kPressing;
-  // It holds up the next round, but not the version that is on its way.
-  plan_end(plan, plan.lacks_stripes() && cp::is_waiting(model) && urgency > cp::kFlushOverdue);
+  plan_end(plan, cp::is_waiting(model) ? urgency : 0);
 }
 
-void Flushes::plan_end(const Plan& plan, bool is_overdue) {
+void Flushes::plan_end(const Plan& plan, double urgency) {
+  // It holds up the next round, but not the version that is on its way.
+  const bool is_overdue = plan.lacks_stripes() && urgency > cp::kFlushOverdue;
   const bool is_done = job_ && job_->done();
   if (hosts_ && hosts_->done()) {
     command_.hosts = Action::kFinish;
@@ -51,26 +46,20 @@ void Flushes::plan_end(const Plan& plan, bool is_overdue) {
     has_cancelled_ = false;
     return;
   } else if (hosts_ && !has_cancelled_) {
+    const bool must_catch_up = urgency > kPressing && schedule_.is_far_behind();
     // A refresh solves the hosts too.
-    if (!is_overdue && !plan.jobs.awaits_refresh && !plan.pace.puts_off_model()) return;
+    if (!is_overdue && !must_catch_up && !plan.jobs.refreshing && !plan.jobs.awaits_refresh &&
+        !plan.pace.puts_off_model())
+      return;
     cancellation_.cancel();
     has_cancelled_ = true;
   }
-  command_.catch_up = is_done && !is_overdue && !plan.jobs.presses && should_catch_up();
-  if (command_.catch_up) missed_before_ = std::exchange(missed_rounds_, 0);
+  command_.catch_up = is_done && !is_overdue && schedule_.take_catch_up();
   command_.finish = (is_done && !command_.catch_up) || is_overdue;
 }
 
-// A flush may last for many rounds, above all with its hosts. The next round would then wait for
-// their changes to be taken in again.
-bool Flushes::should_catch_up() const {
-  return missed_rounds_ > kMostRoundsAtJoin && missed_rounds_ < missed_before_;
-}
-
 void Flushes::plan_with_round(Plan& plan) {
-  if (plan.through == plan.share.through) return;
-  schedule_.note_round(plan.now());
-  ++missed_rounds_;
+  if (plan.through > plan.share.through) schedule_.note_round(plan.now());
 }
 
 bool Flushes::before_round(const Step& /*step*/) {

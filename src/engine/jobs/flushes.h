@@ -16,7 +16,7 @@ struct FlushCommand {
 
 // Solves the rows for the changes that wait (cp/update/waiting.h). A second job may then solve the
 // hosts from all cells. That takes far longer, so it gets a bounded share of the time, and the
-// flush is joined without it as soon as the rounds would have to wait.
+// flush is joined without it before the rounds would have to wait.
 class Flushes : public CommandedJob<FlushCommand> {
  public:
   explicit Flushes(WorkerState& worker) : worker_(worker) {}
@@ -27,8 +27,7 @@ class Flushes : public CommandedJob<FlushCommand> {
   bool before_round(const Step& step) override;
 
  private:
-  void plan_end(const Plan& plan, bool is_overdue) LOCKED;
-  bool should_catch_up() const;
+  void plan_end(const Plan& plan, double urgency) LOCKED;
   void start();
   void catch_up();
   void start_hosts();
@@ -45,8 +44,6 @@ class Flushes : public CommandedJob<FlushCommand> {
   bool are_hosts_of_job_ = false;        // Or else that flush was joined without them.
   std::optional<cp::Model> with_hosts_;  // What takes the place of its model.
   Time next_hosts_;
-  int missed_rounds_ = 0;       // On the root, like the next: by the job that is running,
-  int missed_before_ = 0;       // and by the one that it has followed.
   bool has_cancelled_ = false;  // On the root.
 };
 

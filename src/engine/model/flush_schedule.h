@@ -1,5 +1,7 @@
 #pragma once
 
+#include <climits>
+
 #include "base/types.h"
 
 namespace tidecp::engine {
@@ -19,14 +21,23 @@ class FlushSchedule {
   // If it returns true, the flush must be done.
   bool take(Time now, Facts facts);
 
+  // Whether a flush whose job is done should first take in the rounds that it has missed, beside
+  // the next ones. It then must.
+  bool take_catch_up();
+
+  // Whether a flush has lasted so long that catching up takes a while too.
+  bool is_far_behind() const;
+
   void note_round(Time started_at);
   void note_flush(Duration took) { took_ = took; }
 
  private:
   Time waiting_since_;
   Time last_round_at_;
-  Duration between_rounds_{};  // The last two.
-  Duration took_{};            // The last flush.
+  Duration between_rounds_{};    // The last two.
+  Duration took_{};              // The last flush.
+  int missed_rounds_ = 0;        // By the job that is running,
+  int missed_before_ = INT_MAX;  // and by the one that it has followed.
 };
 
 }  // namespace tidecp::engine

@@ -36,5 +36,21 @@ TEST(FlushSchedule, NeedsSomethingToDo) {
   EXPECT_TRUE(schedule.take(Time() + 1h, {.due = true}));
 }
 
+TEST(FlushSchedule, ALongFlushCatchesUpBesideTheRoundsForAsLongAsThatGains) {
+  FlushSchedule schedule(Time{});
+  const auto catches_up_after = [&](int rounds) {
+    for (int i = 0; i < rounds; ++i) schedule.note_round(Time{});
+    return schedule.take_catch_up();
+  };
+  ASSERT_TRUE(schedule.take(Time{}, {.due = true}));
+  EXPECT_TRUE(catches_up_after(120));
+  EXPECT_TRUE(catches_up_after(6));
+  EXPECT_FALSE(catches_up_after(2));
+
+  ASSERT_TRUE(schedule.take(Time{}, {.due = true}));
+  EXPECT_TRUE(catches_up_after(10));
+  EXPECT_FALSE(catches_up_after(10));
+}
+
 }  // namespace
 }  // namespace tidecp::engine
