@@ -41,6 +41,7 @@ void Saves::collect() {
 
 void Saves::describe(const Plan& plan, Activity& jobs) {
   jobs.outgrew_window = follow_load(plan);
+  jobs.growth_to_window = load_growth_;
   const auto is_sealed = [](const ledger::Saved& saved) { return saved.checkpoint.is_sealed(); };
   has_seen_files_ = has_seen_files_ ||
                     std::ranges::any_of(worker_.attempt.state().catalog.checkpoints, is_sealed);

@@ -52,6 +52,10 @@ struct Policy {
   // it may still leave the rounds waiting, since its batches take seconds to store.
   double fastest_feed = 6e6;
 
+  // After a pause, batches at this share of a load's rate are that load again. To take a feed for
+  // it costs a part of a refresh, and the opposite mistake one or two more.
+  double resumed_rate = 0.25;
+
   // A round that takes over so many times its entries' best has waited for a job, and that says
   // nothing of the senders.
   int slowest_round = 4;
@@ -194,9 +198,11 @@ bool Pace::is_over(const Facts& before) {
   backlog.pressure.note(stored, now - before.now, facts_.full_admission);
   // A sender that is slower than the rounds, but too fast for versions, must not keep refreshes
   // busy.
-  const bool has_eased =
-      backlog.pressure.has_eased(std::max(facts_.refresh, kPolicy.noticeable),
-                                 has_eased_ ? kPolicy.taking : 1, facts_.nonzeros + facts_.pending);
+  // The last refresh may have been of few cells, and a gap that is no pause must not pass for ease.
+  const Duration span = std::max(facts_.refresh, kPolicy.noticeable);
+  const bool is_short = span < kPolicy.taking * kPolicy.noticeable;
+  const bool has_eased = backlog.pressure.has_eased(
+      span, has_eased_ || is_short ? kPolicy.taking : 1, facts_.nonzeros + facts_.pending);
   if (!is_load() || !has_eased) return false;
   has_eased_ = true;
   return true;
@@ -248,12 +254,15 @@ std::optional<uint64_t> Pace::missing_for_load() const {
       facts_.version == 1 || facts_.refresh < kPolicy.noticeable) {
     return std::nullopt;
   }
+  const Backlog& load = turn_.interrupted ? *turn_.interrupted : *backlog_;
   const double held = to_seconds(facts_.now - *turn_.first_held);
   double rate = kPolicy.fastest_feed;
   // A load that has only slowed down may be a feed that is just too fast for versions.
-  if (turn_.has_paused || !turn_.interrupted)
-    rate = std::min(rate,
-                    kPolicy.least_growth * turn_.first_held_entries / to_seconds(facts_.refresh));
+  if (turn_.has_paused || !turn_.interrupted) {
+    const double entries = published_ - load.published + turn_.first_held_entries - facts_.nonzeros;
+    const Duration age = std::max(*turn_.first_held - load.began, kPolicy.noticeable);
+    rate = std::min(rate, kPolicy.resumed_rate * entries / to_seconds(age));
+  }
   const uint64_t wanted = turn_.first_held_entries + std::max<uint64_t>(rate * held, trickle());
   return wanted - std::min(wanted, facts_.nonzeros + facts_.pending);
 }
@@ -263,6 +272,7 @@ void Pace::go_on_loading() {
     backlog_ = turn_.interrupted;
     backlog_->least_pause = std::min(2 * (facts_.now - backlog_->fed_at), kPolicy.first_wait);
     backlog_->fed_at = facts_.now;
+    backlog_->pressure = {};
   }
   turn_ = {.began = turn_.began, .put_off = PutOff::kNow};
 }
@@ -289,8 +299,18 @@ bool Pace::should_put_off() const {
   // one.
   const Duration taken = facts_.now - *turn_.began;
   const bool may_be_feed = facts_.pending < kPolicy.fastest_feed * to_seconds(taken);
+  if (!may_be_feed && spares_a_late_version(by_age - taken)) return false;
   return taken < by_age && (taken < by_cost || !may_be_feed) &&
          !(facts_.outgrew_window && growth >= kPolicy.most_growth);
+}
+
+// A version that falls due late in a load costs nearly as much as its last. If the load is to fill
+// the window, one that comes when a third of that is there lets the next wait for the end.
+bool Pace::spares_a_late_version(Duration until_due) const {
+  const double growth = facts_.growth_to_window;
+  const double rest_of_load = (growth - 1) * to_seconds(facts_.now - backlog_->began);
+  return growth <= kPolicy.taking && growth > kPolicy.taking - 1 &&
+         kPolicy.taking * facts_.pending > facts_.nonzeros && to_seconds(until_due) < rest_of_load;
 }
 
 bool Pace::runs_far_ahead() const {
@@ -329,13 +349,16 @@ std::optional<uint64_t> Pace::most_pending() const {
 // meet the same check a version later. A load would surely lose. In the end the allowance falls to
 // nothing, so that a version comes however heavy the entries are.
 uint64_t Pace::allowance() const {
-  const Duration held = facts_.now - turn_.last_held;
-  if (!is_load() && !is_outrun_ && facts_.version > 1 && held >= kPolicy.longest_hold &&
-      turn_.setbacks < kPolicy.holds_beside_feed) {
-    const double nonzeros = facts_.nonzeros + *turn_.pending_before_hold;
-    return std::max<double>(
-        std::min(kPolicy.most_growth * nonzeros, kPolicy.fastest_feed * to_seconds(held)),
-        kPolicy.most_unstored * facts_.full_admission);
+  const double most =
+      std::max<double>(std::min(kPolicy.most_growth * turn_.first_held_entries,
+                                kPolicy.fastest_feed * to_seconds(facts_.now - *turn_.first_held)),
+                       kPolicy.most_unstored * facts_.full_admission);
+  // Unless as much again will fit, the feed would void this refresh and still be refused.
+  const double taken = facts_.nonzeros + *turn_.pending_before_hold - turn_.first_held_entries;
+  if (!is_load() && !is_outrun_ && facts_.version > 1 &&
+      turn_.setbacks < kPolicy.holds_beside_feed &&
+      facts_.now >= turn_.last_held + kPolicy.longest_hold && 2 * taken <= most) {
+    return most - taken;
   }
   if (turn_.setbacks > kPolicy.holds_beside_feed) return 0;
   const uint64_t small = std::min(kPolicy.small_entries, facts_.full_admission);

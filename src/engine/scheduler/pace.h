@@ -26,6 +26,7 @@ class Pace {
     Duration opening{};           // What the check, or else the refresh, that opens it takes.
     Duration refresh{};           // What a full refresh takes.
     uint64_t refreshes = 0;       // So many have ended.
+    double growth_to_window = 1;  // Of the stored cells, if a backlog goes on until that is full.
     bool is_held = false;         // The gate is closed, and a job is under way to open it.
     bool awaits_refresh = false;  // No check can open it.
     bool is_starved = false;      // The rounds wait for nothing but batches.
@@ -121,6 +122,7 @@ class Pace {
   std::optional<uint64_t> missing_for_load() const;
   void go_on_loading();
   bool should_put_off() const;
+  bool spares_a_late_version(Duration until_due) const;
   bool has_lasted() const;  // Whether the backlog has outlasted a version.
   uint64_t share(double of_admission) const;
   uint64_t trickle() const;

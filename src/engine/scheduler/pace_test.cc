@@ -212,7 +212,7 @@ TEST_F(PaceTest, ALoadThatOnlyPausedGoesOnAndIsThenGivenLongerPauses) {
   hold(true, true);
   pass(1s);
   ASSERT_FALSE(pace_.puts_off_model());
-  EXPECT_EQ(pace_.invitation().value_or(Pace::Invitation()).least_entries, kFull / 8);
+  EXPECT_NEAR(pace_.invitation().value_or(Pace::Invitation()).least_entries, kFull / 4.4, 1);
   round(kFull);
   hold(false, true);
   starve(3s);
@@ -269,21 +269,52 @@ TEST_F(PaceTest, TheFeedGoesOnBesideTwoRefreshesAndThenAVersionMustCome) {
   while (pace_.most_pending() >= facts_.pending + kFull) round(kFull, 0s);
   EXPECT_EQ(facts_.pending, 10 + kFull) << "large batches wait longer";
   pass(2s);
-  while (pace_.most_pending() >= facts_.pending + kFull) round(kFull, 10ms);
-  EXPECT_NEAR(facts_.pending, 0.5 * facts_.nonzeros, kFull);
+  for (int i = 0; i < 100; ++i) round(kFull, 10ms);
   ++facts_.refreshes;
   hold(true, true);
   pass(2s);
   EXPECT_EQ(pace_.most_pending(), facts_.pending + facts_.gate_entries / 2);
   pass(1s);
-  EXPECT_GE(pace_.most_pending(), facts_.pending + kFull);
-  round(kFull);
+  while (pace_.most_pending() >= facts_.pending + kFull) round(kFull, 10ms);
+  EXPECT_NEAR(facts_.pending, 0.5 * facts_.nonzeros, kFull);
   for (const uint64_t allowed : {facts_.gate_entries / 2, uint64_t{0}}) {
     ++facts_.refreshes;
     hold(true, true);
     pass(3s);
     EXPECT_EQ(pace_.most_pending(), facts_.pending + allowed);
     round(allowed);
+  }
+}
+
+TEST_F(PaceTest, AFeedThatOutgrewOneRefreshIsNotAdmittedBesideTheNext) {
+  round(10);
+  hold(true, true);
+  pass(3s);
+  for (int i = 0; i < 300; ++i) round(kFull, 10ms);
+  ++facts_.refreshes;
+  hold(true, true);
+  pass(3s);
+  EXPECT_EQ(pace_.most_pending(), facts_.pending + facts_.gate_entries / 2);
+}
+
+TEST_F(PaceTest, ALoadGoesOnAfterAPauseThoughItsLastRefreshWasOfFewCells) {
+  facts_.nonzeros = 10;
+  facts_.refresh = 1s;
+  for (int i = 0; i < 150; ++i) round(kFull);
+  starve(1s);
+  hold(true, true);
+  pass(3s);
+  for (int i = 0; i < 15; ++i) round(kFull);
+  EXPECT_TRUE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, AGapThatIsNoPauseDoesNotEaseALoad) {
+  facts_.nonzeros = 10;
+  facts_.refresh = 1s;
+  for (int i = 0; i < 250; ++i) {
+    round(kFull);
+    if (i % 70 == 69) starve(900ms);
+    ASSERT_TRUE(pace_.puts_off_model()) << i;
   }
 }
 
@@ -372,6 +403,24 @@ TEST_F(LargePaceTest, ALoadsVersionsComeAsSeldomAsIsPromisedHoweverQuickItsRefre
   for (int version = 0; version < 3; ++version) {
     const double age = to_seconds(facts_.now - began);
     EXPECT_NEAR(to_seconds(version_of_a_load()), 3 * age, 2);
+  }
+}
+
+TEST_F(LargePaceTest, NoVersionFallsLateInALoadThatFillsTheWindow) {
+  for (const uint64_t window : {20'000'000'000, 30'000'000'000, 45'000'000'000, 70'000'000'000}) {
+    Pace pace(8);
+    Pace::Facts facts = facts_;
+    facts.refresh = 10s;
+    for (uint64_t sent = kRound; sent < window; sent += kRound) {
+      facts.now += 1s;
+      facts.pending += facts.unstored = kRound;
+      facts.growth_to_window = 1.0 * window / sent;
+      pace.observe(facts);
+      if (pace.puts_off_model()) continue;
+      EXPECT_LT(sent, 0.45 * window);
+      facts.nonzeros += std::exchange(facts.pending, 0);
+      ++facts.version;
+    }
   }
 }
 

@@ -31,6 +31,7 @@ struct Activity {
   bool saving = false;           // Until the share uses the files of that save.
   bool log_is_too_long = false;  // For more batches, until a save has freed it.
   bool outgrew_window = false;   // A backlog has stored more time bins than retention keeps.
+  double growth_to_window = 1;   // Of the stored cells, if it goes on until they fill the window.
   bool copying = false;
   bool filling_host = false;  // Tiles are moving in bulk.
   bool presses = false;  // Some job must not be throttled, since versions may soon wait for it.

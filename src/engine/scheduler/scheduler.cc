@@ -77,6 +77,7 @@ void Scheduler::observe(const Plan& plan) {
                  .opening = cp::can_check(plan.share.model) ? jobs.check_time : jobs.refresh_time,
                  .refresh = jobs.refresh_time,
                  .refreshes = jobs.refreshes,
+                 .growth_to_window = jobs.growth_to_window,
                  .is_held = is_held,
                  .awaits_refresh = jobs.awaits_refresh || jobs.copying,
                  .is_starved = !is_held && !awaits_save && !plan.lacks_stripes(),
