@@ -50,6 +50,8 @@ struct Targets {
   Era era = 0;
   // If set, fragments leave in waves. It waits until the next may, and returns its size in bytes.
   std::function<double()> await_wave;
+  // Bytes count more than time, so even a stripe waits long for slow nodes before it does without.
+  bool is_bulk = false;
 };
 
 enum class Patience : uint8_t {

@@ -80,6 +80,20 @@ TEST(Store, PausedNodesDoNotSetThePaceAndAreTrustedAgain) {
   EXPECT_EQ(cluster.write(0, {5000}).receipt.k, 4);
 }
 
+TEST(Store, BulkWaitsForSlowNodesButNotForDeadOnes) {
+  TestCluster cluster(1, 9);
+  cluster.targets().is_bulk = true;
+  for (const NodeId node : {1, 2}) cluster.machine(node).pause();
+  cluster.world().spawn([&] {
+    cluster.world().run_for(1s);
+    for (const NodeId node : {1, 2}) cluster.machine(node).resume();
+  });
+  EXPECT_EQ(cluster.write(0, {5000}).receipt.k, 4);
+  for (const NodeId node : {1, 2}) cluster.machine(node).pause();
+  EXPECT_LT(cluster.time([&] { cluster.write(0, {5000}); }), 3s);
+  EXPECT_LT(cluster.time([&] { cluster.write(0, {5000}); }), 50ms);
+}
+
 TEST(Store, ReadsHedgeOnceAroundASilentHolder) {
   TestCluster cluster(1, 9);
   const TestObject object = cluster.write(0, {5000}, Patience::kThorough);

@@ -1,5 +1,7 @@
 #include "fragments/writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "fragments/code.h"
@@ -102,6 +104,7 @@ Receipt Writer::write(const Targets& targets, size_t segments, Produce produce, 
       receipt.bytes += part.bytes;
       if (part.end() == segments) return receipt;
     }
+    spdlog::debug("writing again, since only {} nodes stored their fragments in time", receipt.holders.size());
     most_k = receipt.k - 1;
     if (part.first != 0) part = part_from(0);
   }
@@ -215,7 +218,8 @@ NodeSet Writer::collect(net::Calls<Put<kPatience>>& calls, net::Route route, con
     const Time now = env.now();
     if (!majority && is_majority(synced.holders, targets)) {
       majority = true;
-      deadline = now + straggler_timeout(kPatience, now - start);
+      deadline =
+          now + straggler_timeout(targets.is_bulk ? Patience::kThorough : kPatience, now - start);
       // A few busy machines of a sparse cluster are soon more than the slack, and writing a load's
       // stripe again would give them still more to do.
       if (rpc_.topology().is_sparse(targets.nodes.size())) deadline += transfer / 2;

@@ -25,6 +25,9 @@ constexpr double kMostExpansionInRecovery = 32;
 constexpr Duration kLongestYield = 15s;
 constexpr size_t kMostSurchargedBytes = size_t{256} << 20;  // Coded.
 
+// Once so many for each worker await a version, no batch is in a hurry.
+constexpr uint64_t kBulkEntries = 1'500'000;
+
 constexpr ErrorKind kSlowToStore{Code::kBusy, "slow_to_store"};
 
 // A writer whose links are cut waits for none of those peers, if it has a majority without them.
@@ -254,7 +257,9 @@ fragments::Receipt StripeWriter::write(const Bytes& bytes, fragments::Patience p
     wake_->notify();
   };
   yield_to_recovery();
-  const auto write_to = [&](const fragments::Targets& targets) {
+  const auto write_to = [&](fragments::Targets targets) {
+    const ledger::State& state = ledger_.state();
+    targets.is_bulk = state.backlog.pending_entries > kBulkEntries * state.work.workers->size();
     return store_.write(targets, 1, [&](size_t) { return bytes; }, patience);
   };
   const Time began = env_.now();
