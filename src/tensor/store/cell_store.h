@@ -213,6 +213,7 @@ class CellStore {
   std::vector<std::shared_ptr<Dictionary>> dictionaries_;
   std::vector<Tile> tiles_;
   double cache_bytes_ = 0;
+  size_t applies_ = 0;
   Stamp saved_ = 0;
 
   // When every label was last known to be live: how many there were, and how many pieces.

@@ -2,6 +2,7 @@
 
 #include "tensor/columns/loops.h"
 #include "tensor/store/cell_store.h"
+#include "tensor/store/store_policy.h"
 
 namespace tidecp::tensor {
 namespace {
@@ -213,6 +214,12 @@ Cells CellStore::apply(std::span<const PackedEntries> batches, Stamp stamp) {
   // Tiles share the cache by their arrivals. Those shift, so their tables may come to more.
   const double all_arriving = 1 + entries + arrival_decay(true) * sum(&Tile::arriving);
   const bool has_too_much = cached_bytes() > kCacheExcess * cache_bytes_;
+  // All tiles come to need a table in the same round, so those of a large store take turns.
+  const double rebuilt = unsealed() + std::min(cache_bytes_ / CountTable::kBytesPerCell,
+                                               kStorePolicy.table_growth * nonzeros());
+  const size_t turns =
+      1 + rebuilt / (kStorePolicy.rebuilt_cells + kStorePolicy.rebuilt_cells_per_entry * entries);
+  ++applies_;
   parallel_if_large(entries, tiles.size(), [&](size_t i, int /*slot*/) {
     Tile& tile = tiles[i];
     const size_t first = finder.first_of(i);
@@ -230,7 +237,7 @@ Cells CellStore::apply(std::span<const PackedEntries> batches, Stamp stamp) {
       tile.note_arrivals(table.size(), [&](uint64_t random) {
         return position_of(table.cell(random % table.size()), labels, atom_);
       });
-      std::ranges::move(tile.change(Tile::Change::kAdd, table, names, kind, labels, cache_bytes),
+      std::ranges::move(tile.change(Tile::Change::kAdd, table, names, kind, labels, cache_bytes, (i + applies_) % turns == 0),
                         std::back_inserter(changes[i]));
     }
   });

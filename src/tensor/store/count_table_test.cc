@@ -74,6 +74,30 @@ TEST(CountTable, GoesWhenItsBinIsQuietAlthoughTheNextHasNone) {
   EXPECT_LT(rewritten, 3 * store.nonzeros());
 }
 
+TEST(CountCache, TheTilesOfALargeStoreMakeTheirTablesInTurn) {
+  CellStore store(3, Values::kCount);
+  std::vector<Range> ranges;
+  for (Position tile = 0; tile < 16; ++tile) ranges.push_back({tile << 60, ((tile + 1) << 60) - 1});
+  store.recut(ranges);
+  const auto add = [&](uint64_t first, uint64_t end) {
+    Entries entries(3);
+    for (uint64_t i = first; i < end; ++i) entries.append({{0, i % 5000}, {0, i / 5000}, {}}, 1);
+    store.apply(entries);
+  };
+  constexpr uint64_t kCells = 7'000'000;
+  for (uint64_t first = 0; first < kCells; first += kCells / 10) add(first, first + kCells / 10);
+
+  store.set_cache_bytes(1e9);
+  std::vector<size_t> cached;
+  for (uint64_t round = 0; round < 4; ++round) {
+    add(kCells - 10'000, kCells + 5000 * round);
+    cached.push_back(store.cached_bytes());
+  }
+  EXPECT_LT(cached.front(), cached.back() / 2);
+  EXPECT_GT(cached.back(), 2 * kCells * CountTable::kBytesPerCell);
+  EXPECT_EQ(store.nonzeros(), kCells + 15'000);
+}
+
 // Takes a store with a cache and one without through the same steps.
 class CachedStore : public testing::TestWithParam<size_t> {
  protected:

@@ -45,6 +45,11 @@ struct StorePolicy {
   double table_growth = 2;
   double table_margin = 1.2;
 
+  // A round makes tables for, or merges the fresh runs of, about so many cells: the first figure,
+  // and the second for each of its entries.
+  size_t rebuilt_cells = 8'000'000;
+  size_t rebuilt_cells_per_entry = 64;
+
   // A run, and a merge into a base, cost about as much as this many pieces, however small they are.
   size_t least_run_pieces = 64;
   size_t least_base_pieces = 1024;

@@ -78,9 +78,10 @@ struct Tile {
 
   // Adds to or sets the counts of a table's cells, whose order is
   // any. `names` are theirs, as in cell_digest(). Returns the new runs, of which some may be null.
-  // A new CountTable may take `cache_bytes`.
+  // A new CountTable may take `cache_bytes`. Unless it `may_rebuild`, it makes none and merges no
+  // runs, either of which takes as long as the bin is large.
   Runs change(Change how, const Table& table, std::span<const uint64_t> names, Run::Kind kind,
-              std::span<const Labels> labels, size_t cache_bytes = 0);
+              std::span<const Labels> labels, size_t cache_bytes = 0, bool may_rebuild = true);
 
   // Sets the counts of the cells of a slab that has only a base.
   void set(Change how, Slab slab, std::span<const Labels> labels);

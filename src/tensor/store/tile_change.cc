@@ -118,7 +118,7 @@ CountTable* start_counting(Tile& tile, Slab& slab, const Table& added,
 }  // namespace
 
 Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> names, Run::Kind kind,
-                  std::span<const Labels> labels, size_t cache_bytes) {
+                  std::span<const Labels> labels, size_t cache_bytes, bool may_rebuild) {
   if (table.size() == 0) return {};
   const std::map by_slab = route(slabs, table, labels.back());
   size_t most = 0;
@@ -136,11 +136,11 @@ Runs Tile::change(Change how, const Table& table, std::span<const uint64_t> name
     const Buffer<uint32_t> order = sort_and_join(table, rows, sorted);
     const bool gets_many = rows.size() >= kStorePolicy.busy_share * most;
     CountTable* counted = counts.claim(*slab, sorted.size(), labels);
-    if (counted == nullptr && rows.size() == most) {
+    if (counted == nullptr && may_rebuild && rows.size() == most) {
       counted = start_counting(*this, *slab, sorted, labels, cache_bytes);
     }
     // A few late rows can afford to search every fresh run.
-    if (counted == nullptr && gets_many) slab->merge_fresh();
+    if (counted == nullptr && may_rebuild && gets_many) slab->merge_fresh();
     const Extents beneath = how == Change::kSetAbove ? Extents() : extents_meeting(slab->times);
     counted != nullptr ? look_up(*counted, beneath, sorted)
                        : look_up(slab->runs(), beneath, sorted);
