@@ -104,7 +104,8 @@ Receipt Writer::write(const Targets& targets, size_t segments, Produce produce, 
       receipt.bytes += part.bytes;
       if (part.end() == segments) return receipt;
     }
-    spdlog::debug("writing again, since only {} nodes stored their fragments in time", receipt.holders.size());
+    spdlog::debug("writing again, since only {} nodes stored their fragments in time",
+                  receipt.holders.size());
     most_k = receipt.k - 1;
     if (part.first != 0) part = part_from(0);
   }

@@ -237,7 +237,8 @@ Cells CellStore::apply(std::span<const PackedEntries> batches, Stamp stamp) {
       tile.note_arrivals(table.size(), [&](uint64_t random) {
         return position_of(table.cell(random % table.size()), labels, atom_);
       });
-      std::ranges::move(tile.change(Tile::Change::kAdd, table, names, kind, labels, cache_bytes, (i + applies_) % turns == 0),
+      std::ranges::move(tile.change(Tile::Change::kAdd, table, names, kind, labels, cache_bytes,
+                                    (i + applies_) % turns == 0),
                         std::back_inserter(changes[i]));
     }
   });
