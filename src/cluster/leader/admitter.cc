@@ -18,6 +18,9 @@ constexpr uint64_t kBacklogVersions = 4;
 // An offer that is too large to go beside a refresh waits this long for its end.
 constexpr Duration kLongestWait = 4s;
 
+// A node counts as a writer of a load for this long after its last offer.
+constexpr Duration kWriterMemory = 10s;
+
 // By then the root has made room for large offers, if it will at all.
 constexpr Duration kWaitForMoreRoom = 2500ms;
 
@@ -45,6 +48,7 @@ Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports
     offered_entries_ += entries;
     offers_.push_back({std::move(request.offer), entries, env_.now()});
     pace_.note_offer(env_.now());
+    offered_at_[offers_.back().offer.writer] = env_.now();
     // While it rests, one more offer can only make it rest longer.
     if (!resting_ || is_invited() || offered_entries_ >= version_entries()) wake_->notify();
   });
@@ -97,7 +101,7 @@ Time Admitter::next_admission() const {
 void Admitter::gather_after(std::span<const ledger::Offer> admitted) {
   uint64_t entries = 0;
   for (const ledger::Offer& offer : admitted) entries += offer.entries();
-  if (entries >= version_entries() * 7 / 8 || (more_.most_ahead.value > 0 && is_invited())) return;
+  if (entries >= version_entries() * 7 / 8 || admits_ahead()) return;
   const std::optional<Time> due = pace_.foreseen_admission(freshness());
   if (admitted.empty() || !due) return;
   gathering_.begin(admitted, *due, version_entries() / 2, freshness() / 4);
@@ -140,12 +144,15 @@ std::vector<ledger::Offer> Admitter::take_offers(uint64_t most_entries) {
   std::vector<ledger::Offer> taken;
   uint64_t entries = 0;
   size_t batches = 0;
+  auto [quota, ahead] = quotas();
   for (auto next = offers_.begin();
        next != offers_.end() && entries < version_entries() && batches < kMostBatchesInRecord;) {
-    if (next->entries > most_entries - entries) {
+    uint64_t& own = ahead[next->offer.writer];
+    if (next->entries > most_entries - entries || (own > 0 && own + next->entries > quota)) {
       ++next;
       continue;
     }
+    own += next->entries;
     entries += next->entries;
     batches += next->offer.batches.size();
     taken.push_back(std::move(next->offer));
@@ -154,6 +161,18 @@ std::vector<ledger::Offer> Admitter::take_offers(uint64_t most_entries) {
   if (batches > 0) pace_.note_admission(env_.now(), batches);
   offered_entries_ -= entries;
   return taken;
+}
+
+// What a load may have admitted ahead is divided among its writers. The fast ones would take it all
+// as soon as a step begins, and the senders of the others would fall behind by hours of the stream.
+Admitter::Quotas Admitter::quotas() {
+  if (!admits_ahead()) return {};
+  std::erase_if(offered_at_, [&](const auto& it) { return it.second < env_.now() - kWriterMemory; });
+  Quotas quotas{more_.most_ahead.value / std::max<size_t>(offered_at_.size(), 1)};
+  const ledger::Catalog& catalog = ledger_.state().catalog;
+  for (ledger::StripeNumber number = more_.after + 1; number <= catalog.last(); ++number)
+    quotas.ahead[catalog.stripe(number).writer] += catalog.stripe(number).entries;
+  return quotas;
 }
 
 // In entries. It is unset unless the next version waits for a long refresh.

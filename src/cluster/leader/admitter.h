@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "cluster/leader/gathering.h"
@@ -27,6 +28,12 @@ class Admitter {
     Time since;
   };
 
+  // In entries: what a writer may have admitted beyond the running step, and what each has.
+  struct Quotas {
+    uint64_t each = UINT64_MAX;
+    std::map<NodeId, uint64_t> ahead;
+  };
+
   void advance_forever();
   void propose(const ledger::Record& record);
   ledger::Advance compose();
@@ -34,6 +41,8 @@ class Admitter {
   std::optional<uint64_t> room_beside_refresh() const;
   std::optional<ledger::TurnAway> next_turn_away();
   bool is_invited() const;  // To admit more before the next version.
+  bool admits_ahead() const { return more_.most_ahead.value > 0 && is_invited(); }
+  Quotas quotas();
   bool may_admit(bool publishing) const;
   Time next_admission() const;  // If it is not full.
   void gather_after(std::span<const ledger::Offer> admitted);
@@ -56,6 +65,7 @@ class Admitter {
   std::deque<Waiting> offers_;
   std::set<fragments::ObjectId> offered_;
   uint64_t offered_entries_ = 0;
+  std::map<NodeId, Time> offered_at_;  // By writer.
   Pace pace_;
   Gathering gathering_;
   bool resting_ = false;  // Offers wait only for the pace.

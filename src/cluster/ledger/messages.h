@@ -45,11 +45,11 @@ struct PleaseAdmitMore {
   static constexpr double kLeastShare = 0.125;
 
   AttemptNumber attempt = 0;
-  StripeNumber after = 0;  // Only while the stripes after this one hold `most_ahead` at most.
+  StripeNumber after = 0;  // Only while the stripes after this one hold less than `most_ahead`.
   // The leader waits until an offer has waited this long, or until it has so many entries.
   wire::Added<std::optional<double>> pause_seconds;
   wire::Added<std::optional<uint64_t>> least_entries;
-  wire::Added<uint64_t> most_ahead;  // In entries.
+  wire::Added<uint64_t> most_ahead;  // In entries. Its writers get equal parts of them.
 };
 
 // From a root whose next version waits for a long refresh, and again when that has ended.

@@ -29,7 +29,7 @@ ledger::StripeNumber round_end(const Attempt& attempt, ledger::StripeNumber afte
 void add_parts(const Attempt& attempt, std::vector<ledger::StripeNumber>& cuts,
                ledger::StripeNumber& through) LOCKED;
 
-// While a load's step runs, the leader goes on admitting until more than so many entries wait.
+// While a load's step runs, the leader admits so many entries beyond a full admission.
 uint64_t admitted_ahead(uint64_t nonzeros, uint64_t version_entries);
 
 struct Delivery {

@@ -152,8 +152,10 @@ void Scheduler::invite(const Step& step, std::optional<Pace::Invitation> invitat
   if (invitation) {
     request.after = step.through;
     request.least_entries = {invitation->least_entries};
-    if (step.round == RoundKind::kCellsOnly)
-      request.most_ahead = {admitted_ahead(stored_cells(tallies_), attempt_.version_entries())};
+    if (step.round == RoundKind::kCellsOnly) {
+      const uint64_t admission = attempt_.version_entries();
+      request.most_ahead = {admission + admitted_ahead(stored_cells(tallies_), admission)};
+    }
     if (invitation->longest_wait) request.pause_seconds = {to_seconds(*invitation->longest_wait)};
   }
   attempt_.site.rpc.send(*leader, request);

@@ -76,8 +76,8 @@ TEST(CountTable, GoesWhenItsBinIsQuietAlthoughTheNextHasNone) {
 
 TEST(CountCache, TheTilesOfALargeStoreMakeTheirTablesInTurn) {
   CellStore store(3, Values::kCount);
-  std::vector<Range> ranges;
-  for (Position tile = 0; tile < 16; ++tile) ranges.push_back({tile << 60, ((tile + 1) << 60) - 1});
+  std::array<Range, 16> ranges;
+  for (Position tile = 0; tile < 16; ++tile) ranges[tile] = {tile << 60, ((tile + 1) << 60) - 1};
   store.recut(ranges);
   const auto add = [&](uint64_t first, uint64_t end) {
     Entries entries(3);

@@ -50,13 +50,17 @@ class Load : public Scenario {
   }
 
   std::optional<generator::Stream> stream_;
+  Duration first_senders_delay_{};    // Those of node 0 take this long to make a batch.
+  std::map<NodeId, uint64_t> taken_;  // In batches.
 
  private:
   void send(uint64_t turn, NodeId nodes) {
     while (next_ < stream_->batches()) {
       const uint64_t seq = next_++;
       const auto put = [&](node::Node& node) { node.batches().put("p", seq, stream_->batch(seq)); };
+      if (turn % nodes == 0) world().run_for(first_senders_delay_);
       for (; cluster().ask(turn % nodes, put); ++turn) world().run_for(500ms);
+      ++taken_[turn % nodes];
     }
     --senders_;
   }
@@ -98,6 +102,15 @@ class LoadWithASlowWorker : public Load {
 };
 
 TEST_F(LoadWithASlowWorker, IsAdmittedAndDeliveredAheadOfIt) { expect_rounds_of_several_parts(); }
+
+// Or it would fall hours behind the others, and its rows would come late for bins that are sealed.
+TEST_F(LoadWithASlowWorker, LeavesASlowSenderItsShare) {
+  first_senders_delay_ = 60ms;
+  cluster().machine(3).conditions().compute = 50ms;
+  taken_.clear();
+  ASSERT_TRUE(run_until_admitted(0.85));
+  EXPECT_GT(taken_[0], 0.75 * taken_[1]);
+}
 
 TEST_F(LoadWithASlowWorker, LosesNothingWithAWorkerAmidThoseParts) {
   expect_rounds_of_several_parts();
