@@ -167,7 +167,8 @@ std::vector<ledger::Offer> Admitter::take_offers(uint64_t most_entries) {
 // as soon as a step begins, and the senders of the others would fall behind by hours of the stream.
 Admitter::Quotas Admitter::quotas() {
   if (!admits_ahead()) return {};
-  std::erase_if(offered_at_, [&](const auto& it) { return it.second < env_.now() - kWriterMemory; });
+  std::erase_if(offered_at_,
+                [&](const auto& it) { return it.second < env_.now() - kWriterMemory; });
   Quotas quotas{more_.most_ahead.value / std::max<size_t>(offered_at_.size(), 1)};
   const ledger::Catalog& catalog = ledger_.state().catalog;
   for (ledger::StripeNumber number = more_.after + 1; number <= catalog.last(); ++number)
