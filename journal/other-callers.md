@@ -33,4 +33,8 @@ Once each on three nodes, on seeds that nothing was tuned to. The new build also
 
 `Census.ScatteredScansDoNotDependOnTheTeam` draws scanners, clients and monitors, and demands the same list on 1, 3 and 7 workers. Three older tests excused probes of port 23 by clients of other ports, which is the bug. Their sources now use the clients' port or a monitoring port.
 
-**Cost.** A survey with shared suspects has one more round trip, and each turn has two.
+**Cost.** A survey with shared suspects has one more round trip, and each turn has two. In `bench --nodes 3 --window 80M` the reading was 12 ns an entry, or 8% of the full surveys, and nothing in quick ones.
+
+## Not done: scans of unsure rows
+
+`test_a_scan_of_unsure_rows_is_listed` still fails, and nothing was built for it. A cell does not say why it is unsure. A DNS server's replies have the cells of a port scan, and a bound collector's rows between strangers are [stored as unsure](bugs/collectors_public_rows_count_for_all.md) just so that no rule counts them. A rule for ports below 1,024 would avoid the first, but would list a scan with only a part of its ports and flows.

@@ -37,6 +37,8 @@ A search that a fast feed has started, and that closes an hour, leaves the open 
 | Attacks in the first 20 and 1,000, of 84 | 14 and 82, 17 and 83 | The same |
 | Bytes kept for each cell | 1.77, 1.74 | 1.80, 1.77 |
 
+On three nodes, `patterns_accuracy --seeds 8811 --rate 150k` gave the same before and after: 82 of 84 attacks, 19 of the 20 with no rule, and 17 distinct ones among the first 20. `AnyFeed` held on 200 seeds.
+
 The benchmark at the top then gave 178 ns for patterns, against 346, and 247 for surveys, against 292. That is one run of each on a busy machine, and the later one has other changes too, by which all stages together fell by 15%.
 
 ## What stays: a small batch in a tensor that has lost no hour
