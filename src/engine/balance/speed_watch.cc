@@ -40,8 +40,10 @@ void SpeedWatch::weigh(std::span<const partition::Effort> efforts,
   if (!speeds_) speeds_.emplace(*attempt_.heirs, present);
   if (spdlog::should_log(spdlog::level::debug)) {
     const auto cost = [](partition::Effort it) { return it.time.count() / std::max(it.work, 1.0); };
-    spdlog::debug("for {:.0f} units of work, each took the workers {:.0f} ns", efforts[0].work,
-                  fmt::join(efforts | std::views::transform(cost), " "));
+    spdlog::debug(
+        "for {:.0f} units of work, each took the workers {:.0f} ns, and the fullest is at {:.2f}",
+        efforts[0].work, fmt::join(efforts | std::views::transform(cost), " "),
+        std::ranges::max(holdings, {}, &partition::Holding::fullness).fullness);
   }
   const std::optional<partition::Weights> next = speeds_->note(efforts, holdings, present);
   if (!next) return;
