@@ -281,6 +281,8 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   const Layout layout(context, all);
   Rows rows(context, layout, model);
   const bool was_suspect = std::exchange(model.upkeep.is_suspect, false);
+  // Rows that a lift has just made may still be settling, which says nothing of the stream.
+  const bool has_streamed = model.upkeep.unsolved > 0;
   model.upkeep.unchecked = model.upkeep.loud_drift = 0;
   for (int mode = kHostModes; owes_rows(model) && mode + 1 < layout.modes(); ++mode) {
     rows.solve(mode, model);
@@ -297,7 +299,7 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     if (pass >= kHostModes && !lag.is_common(context.settings)) break;
     model = std::move(solved);
     if (mode == 0) model.upkeep.read_sources = lag.read;
-    model.upkeep.has_lagged |= pass > 0 && lag.is_common(context.settings);
+    model.upkeep.has_lagged |= has_streamed && pass > 0 && lag.is_common(context.settings);
     model.upkeep.is_suspect |=
         (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
     if (pass + 1 >= kHostModes && !lag.is_common(context.settings)) break;

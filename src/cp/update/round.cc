@@ -39,6 +39,12 @@ struct Manner {
   std::optional<double> sure_residual;  // See discount(), which applies only if this is given.
 };
 
+double least_peer(Context context, const Summary& summary) {
+  const UpdatePolicy& policy = *context.settings.update;
+  return std::max(policy.least_peer * unit_energy(summary.energy, summary.nonzeros),
+                  policy.least_peer_share * summary.energy);
+}
+
 // One member's step in time, until it is summed. The last three have a column for each open bin.
 struct TimeStep {
   Stepped stepped;
@@ -485,7 +491,7 @@ Model round(Context context, const Model& model, const Cells& changes, const Bin
 Model quick_round(Context context, const Model& model, QuickReader& reader) {
   const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
   const Manner manner{.options = {.least_pull = context.settings.update->least_pull * unit},
-                      .least_peer = context.settings.update->least_peer * unit};
+                      .least_peer = least_peer(context, model.summary)};
   return Round(context, model, reader, manner).run();
 }
 
@@ -498,7 +504,7 @@ Model flush_round(Context context, const Model& model, const Cells& changes,
   Round round(context, model, reader,
               {.options = {.least_pull = least_pull, .period = terms.period},
                .read_bins = reading.bins,
-               .least_peer = context.settings.update->least_peer * unit,
+               .least_peer = least_peer(context, model.summary),
                .sure_residual = terms.quick_residual});
   Model next = round.run();
   if (round.verdicts.empty()) return next;
