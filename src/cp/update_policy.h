@@ -116,9 +116,11 @@ struct UpdatePolicy {
   double most_sampled_cells = 1e6;  // For each member.
   double closer = 6;
   // Fainter rows count as zeros in the sums of their peers. A row acts on those by its share of a
-  // column, so in a huge tensor a destination also needs this share of the energy.
+  // column, so in a huge tensor a destination also needs a share of the energy. Checks go by the
+  // second, and so notice if the first has left out too much.
   double least_peer = 1e-3;
-  double least_peer_share = 1e-12;
+  double least_peer_share = 1e-11;
+  double least_checked_share = 1e-12;
   int most_passes = 5;
   // A pattern that has no component may pull at one so hard that each pass puts the other mode's
   // rows off again. The last takes this share of its step, which splits the error between them.

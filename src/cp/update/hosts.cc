@@ -227,7 +227,7 @@ class Rows {
     audible_[mode] = LabelSet::where(own.keys().size(), [&](size_t i) {
       return own.energy(i) > least || mode + 2 >= layout_.modes();
     });
-    own.read_into(rows_, std::max(least, mode > 0 ? policy_.least_peer_share * summary.energy : 0));
+    own.read_into(rows_, std::max(least, mode > 0 ? policy_.least_checked_share * summary.energy : 0));
   }
 
   const Context context_;
