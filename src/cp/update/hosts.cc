@@ -35,25 +35,46 @@ struct Lag {
   bool is_common(Settings settings) const { return lagging > settings.update->most_lagging * read; }
 };
 
+Small normal_of(const Model& model, int mode) {
+  return hadamard(unflattened(model.summary.grams, model.summary.ids.size()), mode);
+}
+
+double unit_of(const Model& model) {
+  return unit_energy(model.summary.energy, model.summary.nonzeros);
+}
+
+std::vector<double> energies(const Matrix& rows, const Small& normal) {
+  Matrix weighted;
+  tensor::multiply(rows, normal, weighted);
+  std::vector<double> found(rows.rows());
+  for_each_row(found.size(), [&](size_t i) {
+    const std::span<const float> row = rows.row(i);
+    found[i] = std::transform_reduce(row.begin(), row.end(), weighted.row(i).begin(), 0.0);
+  });
+  return found;
+}
+
 // Compares rows of one mode with what their cells call for, and gives the model those that differ.
 class Comparison {
  public:
   // They move by the share `stride` of that difference.
-  Comparison(Context context, int mode, double stride, Model& model)
-      : team_(context.team),
+  Comparison(Context context, const OwnRows& own, int mode, double stride, Model& model)
+      : changed(own.keys().size()),
+        team_(context.team),
         policy_(*context.settings.update),
+        own_(own),
         mode_(mode),
         stride_(stride),
         model_(model),
         solver_(context.settings.factors, normal_, unit_) {}
 
-  // `sums` are the MTTKRP of all cells of a slab of this member's labels `keys`. A row that is not
+  // `sums` are the MTTKRP of all cells of a slab of this member's labels. A row that is not
   // `audible` is left alone if its sums have less than the energy `least`.
-  void add(std::span<const Key> keys, const Matrix& sums, const tensor::Subset* slab,
+  void add(const Matrix& sums, const tensor::Subset* slab,
            const LabelSet& audible, double least) {
     const LabelSet strong = strong_rows(sums, inverse_diagonal(normal_), least * unit_);
     const Indexes labels =
-        (slab != nullptr ? slab->labels() : LabelSet::all(keys.size())).indexes();
+        (slab != nullptr ? slab->labels() : LabelSet::all(own_.keys().size())).indexes();
     Indexes places;
     for (tensor::Index i = 0; i < labels.size(); ++i) {
       if (strong.contains(i) || audible.contains(labels[i])) places.push_back(i);
@@ -62,10 +83,10 @@ class Comparison {
     Matrix piece;
     for (size_t first = 0; first < places.size(); first += most) {
       const std::span some = tensor::slice(places, first, most);
-      std::vector<Key> named(some.size());
+      Indexes named(some.size());
       piece.reset(some.size(), sums.cols());
       for_each_row(some.size(), [&](size_t i) {
-        named[i] = keys[labels[some[i]]];
+        named[i] = labels[some[i]];
         std::ranges::copy(sums.row(some[i]), piece.row(i).begin());
       });
       add_piece(named, piece);
@@ -81,19 +102,25 @@ class Comparison {
     return {figures_(0), figures_(1), figures_(2)};
   }
 
+  LabelSet changed;
+
  private:
-  void add_piece(std::span<const Key> keys, Matrix& sums) {
+  void add_piece(const Indexes& labels, Matrix& sums) {
     const auto scales = as_vector(summary_.scales[mode_]);
-    Matrix rows;
-    stored_.gather(mode_, keys, rows);
+    std::vector<Key> keys(labels.size());
+    Matrix rows(labels.size(), sums.cols());
+    for_each_row(labels.size(), [&](size_t i) {
+      keys[i] = own_.keys()[labels[i]];
+      if (const factors::Word* row = own_.packed(labels[i]))
+        factors::unpack_row(row, rows.cols(), rows.row(i).data());
+    });
     scale_columns(rows, scales);
     Matrix best(rows.rows(), rows.cols());
     solver_.solve(sums, best);
     Matrix step = best;
     subtract(best, rows, step);
-    const std::vector<double> wanted = energies(best);
-    const std::vector<double> errors = energies(step);
-    LabelSet changed(keys.size());
+    const std::vector<double> wanted = energies(best, normal_);
+    const std::vector<double> errors = energies(step, normal_);
     for (size_t i = 0; i < keys.size(); ++i) {
       const auto is_off = [&](double share) { return errors[i] > share * share * wanted[i]; };
       if (wanted[i] >= policy_.least_read * unit_) {
@@ -102,7 +129,7 @@ class Comparison {
         figures_(2) += is_off(policy_.near_lag);
       }
       if (wanted[i] > 0 && is_off(policy_.tolerance) && errors[i] > policy_.least_move * unit_) {
-        changed.insert(i);
+        changed.insert(labels[i]);
       } else {
         std::ranges::fill(step.row(i), 0.0F);
       }
@@ -116,30 +143,19 @@ class Comparison {
     figures_(3) += dot(sums, step);
     scale_columns(best, scales.cwiseInverse());
     model_.rows =
-        model_.rows.with(mode_, keys, best, [&](size_t i) { return changed.contains(i); });
-  }
-
-  std::vector<double> energies(const Matrix& rows) const {
-    Matrix weighted;
-    tensor::multiply(rows, normal_, weighted);
-    std::vector<double> found(rows.rows());
-    for_each_row(found.size(), [&](size_t i) {
-      const std::span<const float> row = rows.row(i);
-      found[i] = std::transform_reduce(row.begin(), row.end(), weighted.row(i).begin(), 0.0);
-    });
-    return found;
+        model_.rows.with(mode_, keys, best, [&](size_t i) { return changed.contains(labels[i]); });
   }
 
   Team& team_;
   const UpdatePolicy& policy_;
+  const OwnRows& own_;
   const int mode_;
   const double stride_;
   Model& model_;
-  const factors::Rows stored_ = model_.rows;  // Reading the new layers would index each of them.
   Summary& summary_ = model_.summary;
   PerMode grams_ = unflattened(summary_.grams, summary_.ids.size());
   const Small normal_ = hadamard(grams_, mode_);
-  const double unit_ = unit_energy(summary_.energy, summary_.nonzeros);
+  const double unit_ = unit_of(model_);
   const RowSolver solver_;
   Small added_ = Small::Zero(normal_.rows(), normal_.cols());  // To the mode's Gram matrix.
   Small figures_ = Small::Zero(4, 1);  // A Lag, and what is added to <X, M>.
@@ -150,91 +166,119 @@ class Rows {
  public:
   Rows(Context context, const Layout& layout, const Model& model)
       : context_(context), layout_(layout) {
-    for (int mode = 0; mode < layout.modes(); ++mode) read(model, mode);
+    for (int mode = 0; mode < layout.modes(); ++mode) {
+      own_.emplace_back(layout, model, mode);
+      read(model, mode);
+    }
     layout.share(rows_);
   }
 
-  void update(const Model& model, int mode) {
+  std::span<const OwnRows> own() const { return own_; }
+
+  // After a solve(), these two take in the model that it has made, and send its rows.
+  void accept(const Model& model, int mode) { own_[mode].update(model, changed_); }
+  void share(const Model& model, int mode) {
     read(model, mode);
     layout_.share(rows_, mode);
   }
 
   // The layout has all cells of the labels that it names in this mode. It spoils that mode's rows.
   Lag solve(int mode, Model& model, double stride = 1) {
-    Comparison comparison(context_, mode, stride, model);
-    const double least = owes_rows(model) ? 0 : policy_.least_open_energy;
-    const auto compare = [&](Matrix& sums, const tensor::Subset* slab) {
-      comparison.add(layout_.keys(mode), sums, slab, audible_[mode], least);
-    };
-    if (mode + 2 >= layout_.modes()) {
-      Matrix sums;
-      layout_.mttkrp(rows_, mode, sums);
-      compare(sums, nullptr);
-    } else if (mode == 0) {
-      layout_.mttkrp(rows_, mode, {}, std::nullopt, compare);
-    } else {
-      const Summary& summary = model.summary;
-      const Floor none = Floor::of(unflattened(summary.grams, summary.ids.size()), 0,
-                                   unit_energy(summary.energy, summary.nonzeros));
-      layout_.mttkrp(rows_, mode, none,
-                     owes_rows(model) ? std::nullopt : std::optional(audible_[mode]), compare);
-    }
+    Comparison comparison(context_, own_[mode], mode, stride, model);
+    const LabelSet audible = LabelSet::where(own_[mode].keys().size(), [&](size_t i) {
+      return own_[mode].energy(i) > least_[mode] || mode + 2 >= layout_.modes();
+    });
+    const bool is_owed = owes_rows(model);
+    sum(model, mode, 0, is_owed || mode == 0 ? std::nullopt : std::optional(audible),
+        [&](Matrix& sums, const tensor::Subset* slab) {
+          comparison.add(sums, slab, audible,
+                         is_owed ? 0 : policy_.least_open_energy);
+        });
+    changed_ = std::move(comparison.changed);
     return comparison.finish();
   }
 
   // The destinations that would lag without the sources that nobody reads, of which the layout has
   // one in `apart`. Such hosts hold little but each other's entries, so their rows soon swing.
   Lag leaks(const Model& model, double apart) {
-    const double unit = unit_energy(model.summary.energy, model.summary.nonzeros);
-    const OwnRows sources(layout_, model, 0);
-    std::array<Matrix, 2> sums;
-    for (size_t i = 0; i < sums.size(); ++i) {
-      sources.read_into(rows_, i * policy_.least_read * unit);
-      layout_.share(rows_, 0);
-      layout_.mttkrp(rows_, 1, sums[i]);
-      layout_.share(rows_, 1);
-    }
-    subtract(sums[0], sums[1], sums[0]);
-    const Small normal = hadamard(unflattened(model.summary.grams, model.summary.ids.size()), 1);
-    const auto energy = [](const Matrix& rows, size_t i, const Eigen::VectorXd& weights) {
-      return Eigen::VectorXf::Map(rows.row(i).data(), rows.cols())
-          .cast<double>()
-          .cwiseAbs2()
-          .dot(weights);
-    };
-    const Eigen::VectorXd of_rows = normal.diagonal();
-    const Eigen::VectorXd of_sums = apart * apart * inverse_diagonal(normal);
-    std::array<double, 2> counts{};
-    for (size_t i = 0; i < sums[0].rows(); ++i) {
-      const double held = energy(rows_.own[1], i, of_rows);
-      if (held < policy_.least_read * unit) continue;
-      ++counts[0];
-      counts[1] += energy(sums[0], i, of_sums) > policy_.lag * policy_.lag * held;
-    }
-    context_.team.sum(counts);
-    return {counts[0], counts[1]};
+    own_[0].read_into(rows_, 0);
+    PackedRows weak = packed(layout_, rows_, 0);
+    weak.take_above(normal_of(model, 0).diagonal(), policy_.least_read * unit_of(model));
+    return moved_by(weak, policy_.lag / apart, model);
+  }
+
+  // The destinations that may lag by the steps that were accepted for the sources. It reads only the
+  // cells of those with large steps, since the others move no row by more than they move themselves.
+  Lag moved_by_steps(const Model& model) {
+    const PackedRows before = packed(layout_, rows_, 0);
+    read(model, 0);
+    Matrix steps = before.unpacked(rows_.core[0].get());
+    subtract(rows_.own[0], steps, steps);
+    const Small normal = normal_of(model, 0);
+    const std::vector<double> sizes = energies(rows_.own[0], normal);
+    const std::vector<double> moves = energies(steps, normal);
+    PackedRows large(layout_.keys(0).size(), steps.cols());
+    large.add(steps, rows_.core[0].get(),
+              [&](size_t i) { return moves[i] > policy_.near_lag * policy_.near_lag * sizes[i]; });
+    return moved_by(large, policy_.lag - policy_.near_lag, model);
   }
 
  private:
   // A mode before the last two may have very many labels, so its faint rows are left out.
   void read(const Model& model, int mode) {
-    const Summary& summary = model.summary;
-    const OwnRows own(layout_, model, mode);
-    std::vector<float> energies(own.keys().size());
-    for (size_t i = 0; i < energies.size(); ++i) energies[i] = own.energy(i);
-    const double least = widened(
-        std::move(energies), policy_.least_peer * unit_energy(summary.energy, summary.nonzeros));
-    audible_[mode] = LabelSet::where(own.keys().size(), [&](size_t i) {
-      return own.energy(i) > least || mode + 2 >= layout_.modes();
+    const OwnRows& own = own_[mode];
+    std::vector<float> sizes(own.keys().size());
+    for (size_t i = 0; i < sizes.size(); ++i) sizes[i] = own.energy(i);
+    least_[mode] = widened(std::move(sizes), policy_.least_peer * unit_of(model));
+    const double share = mode > 0 ? policy_.least_checked_share : 0;
+    own.read_into(rows_, std::max(least_[mode], share * model.summary.energy));
+  }
+
+  // The MTTKRP, without what has less than the energy `least` on a member.
+  void sum(const Model& model, int mode, double least, std::optional<LabelSet> wanted,
+           Layout::SlabVisitor visitor) {
+    if (mode + 2 < layout_.modes()) {
+      const PerMode grams = unflattened(model.summary.grams, model.summary.ids.size());
+      const Floor floor = mode == 0 ? Floor() : Floor::of(grams, least, unit_of(model));
+      return layout_.mttkrp(rows_, mode, floor, std::move(wanted), visitor);
+    }
+    Matrix sums;
+    layout_.mttkrp(rows_, mode, sums);
+    visitor(sums, nullptr);
+  }
+
+  // The destinations that would move by a `share` of themselves if these rows were added to the
+  // sources'. It spoils the rows of both modes.
+  Lag moved_by(const PackedRows& sources, double share, const Model& model) {
+    make_core(sources, 0, rows_);
+    layout_.share(rows_, 0);
+    const double read = policy_.least_read * unit_of(model);
+    const double bar = share * share;
+    const OwnRows& own = own_[1];
+    const Small inverse = ridge_inverse(normal_of(model, 1), kRidge);
+    std::array<double, 2> counts{};
+    for (size_t i = 0; i < own.keys().size(); ++i) counts[0] += own.energy(i) >= read;
+    const double least = bar * read / std::pow(policy_.closer * context_.team.size(), 2);
+    sum(model, 1, least, std::nullopt, [&](Matrix& sums, const tensor::Subset* slab) {
+      const std::vector<double> moves = energies(sums, inverse);
+      const Indexes labels =
+          (slab != nullptr ? slab->labels() : LabelSet::all(own.keys().size())).indexes();
+      for (size_t i = 0; i < labels.size(); ++i) {
+        const double energy = std::pow(std::sqrt(own.energy(labels[i])) + std::sqrt(moves[i]), 2);
+        counts[1] += energy >= read && moves[i] > bar * energy;
+      }
     });
-    own.read_into(rows_, std::max(least, mode > 0 ? policy_.least_checked_share * summary.energy : 0));
+    context_.team.sum(counts);
+    return {counts[0], counts[1]};
   }
 
   const Context context_;
   const UpdatePolicy& policy_ = *context_.settings.update;
   const Layout& layout_;
   Shards rows_;
-  std::array<LabelSet, kMaxModes> audible_;  // The own labels whose rows may come to matter.
+  std::vector<OwnRows> own_;
+  LabelSet changed_;  // By the last solve().
+  std::array<double, kMaxModes> least_{};  // A row with no more is taken to stay unread.
 };
 
 struct Sample {
@@ -244,7 +288,7 @@ struct Sample {
 
 // Judges about one source in `apart`. They lie in a few narrow ranges of positions on each member,
 // and so in few pages of a file.
-Sample sample_sources(Context context, Model model, const tensor::Cells& all, double apart,
+Sample sample_sources(Context context, const Model& model, const tensor::Cells& all, double apart,
                       uint64_t seed) {
   const uint64_t ranges = 2 * context.team.size();
   // A loud source may have a large share of all cells, and counts no more than any other.
@@ -256,9 +300,16 @@ Sample sample_sources(Context context, Model model, const tensor::Cells& all, do
   }));
   const Layout layout(context, all.among({&drawn}).narrowed());
   Rows rows(context, layout, model);
-  const Lag leaks = rows.leaks(model, apart);
-  rows.update(model, 0);
-  return {rows.solve(0, model), leaks};
+  Model solved = model;
+  return {rows.solve(0, solved), rows.leaks(model, apart)};
+}
+
+Settled::Pointer judged(Context context, const Layout& layout, const Model& model,
+                        std::span<const OwnRows> own, const Settled::Pointer& earlier) {
+  std::vector<Verdicts> by_size;
+  for (int mode = 0; mode + 1 < layout.modes(); ++mode)
+    by_size.push_back(judge_by_size(*context.settings.update, model.summary, own[mode], mode));
+  return Settled::within(earlier, layout, share_verdicts(layout, std::move(by_size)));
 }
 
 }  // namespace
@@ -268,12 +319,9 @@ Settled::Pointer rejudged(Context context, const Layout& layout, const Model& mo
   double members_with_any = earlier ? 1 : 0;
   context.team.sum({&members_with_any, 1});
   if (members_with_any == 0) return nullptr;
-  std::vector<Verdicts> by_size;
-  for (int mode = 0; mode + 1 < layout.modes(); ++mode) {
-    by_size.push_back(
-        judge_by_size(*context.settings.update, model.summary, OwnRows(layout, model, mode), mode));
-  }
-  return Settled::within(earlier, layout, share_verdicts(layout, std::move(by_size)));
+  std::vector<OwnRows> own;
+  for (int mode = 0; mode + 1 < layout.modes(); ++mode) own.emplace_back(layout, model, mode);
+  return judged(context, layout, model, own, earlier);
 }
 
 Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
@@ -281,12 +329,14 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   const Layout layout(context, all);
   Rows rows(context, layout, model);
   const bool was_suspect = std::exchange(model.upkeep.is_suspect, false);
-  // Rows that a lift has just made may still be settling, which says nothing of the stream.
-  const bool has_streamed = model.upkeep.unsolved > 0;
+  // A sweep has just solved the destinations. Its rows may still be settling, which says nothing of
+  // the stream. With three modes it ends with the sources.
+  const bool is_swept = model.upkeep.unsolved == 0 && !owes_rows(model) && layout.modes() > kMinModes;
   model.upkeep.unchecked = model.upkeep.loud_drift = 0;
   for (int mode = kHostModes; owes_rows(model) && mode + 1 < layout.modes(); ++mode) {
     rows.solve(mode, model);
-    rows.update(model, mode);
+    rows.accept(model, mode);
+    rows.share(model, mode);
   }
   for (int pass = 0; pass < policy.most_passes; ++pass) {
     const int mode = pass % kHostModes;
@@ -298,16 +348,18 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     // Even a small step of these rows may put the other mode's off again.
     if (pass >= kHostModes && !lag.is_common(context.settings)) break;
     model = std::move(solved);
+    rows.accept(model, mode);
     if (mode == 0) model.upkeep.read_sources = lag.read;
-    model.upkeep.has_lagged |= has_streamed && pass > 0 && lag.is_common(context.settings);
-    model.upkeep.is_suspect |=
-        (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
-    if (pass + 1 >= kHostModes && !lag.is_common(context.settings)) break;
-    rows.update(model, mode);
+    model.upkeep.has_lagged |= !is_swept && pass > 0 && lag.is_common(context.settings);
+    model.upkeep.is_suspect |= (pass > 0 || !is_swept) && (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
+    if (pass + 1 == policy.most_passes || (pass > 0 && !lag.is_common(context.settings))) break;
+    // The destinations had their rows before this pass.
+    if (mode == 0 && (pass > 0 || is_swept) && !model.upkeep.has_lagged && !rows.moved_by_steps(model).is_common(context.settings)) break;
+    rows.share(model, mode);
   }
   model.upkeep.unsolved = 0;
   model.upkeep.is_suspect |= model.upkeep.has_lagged;
-  model.settled = rejudged(context, layout, model, model.settled);
+  model.settled = judged(context, layout, model, rows.own(), model.settled);
   return model;
 }
 

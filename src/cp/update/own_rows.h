@@ -11,6 +11,9 @@ class OwnRows {
  public:
   OwnRows(const Layout& layout, const Model& model, int mode);
 
+  // For a model that has the same scales, and other rows for only the `changed` labels.
+  void update(const Model& model, const tensor::LabelSet& changed);
+
   std::span<const Key> keys() const { return keys_; }
   const tensor::LabelSet& named() const { return named_; }  // The labels that some cell names.
 
@@ -33,7 +36,7 @@ class OwnRows {
   };
 
   int mode_;
-  factors::Rows stored_;
+  std::vector<factors::Rows> stored_;  // They hold the packed rows.
   std::span<const Key> keys_;
   tensor::LabelSet named_;
   Eigen::VectorXd scales_;
