@@ -70,8 +70,7 @@ class Comparison {
 
   // `sums` are the MTTKRP of all cells of a slab of this member's labels. A row that is not
   // `audible` is left alone if its sums have less than the energy `least`.
-  void add(const Matrix& sums, const tensor::Subset* slab,
-           const LabelSet& audible, double least) {
+  void add(const Matrix& sums, const tensor::Subset* slab, const LabelSet& audible, double least) {
     const LabelSet strong = strong_rows(sums, inverse_diagonal(normal_), least * unit_);
     const Indexes labels =
         (slab != nullptr ? slab->labels() : LabelSet::all(own_.keys().size())).indexes();
@@ -191,8 +190,7 @@ class Rows {
     const bool is_owed = owes_rows(model);
     sum(model, mode, 0, is_owed || mode == 0 ? std::nullopt : std::optional(audible),
         [&](Matrix& sums, const tensor::Subset* slab) {
-          comparison.add(sums, slab, audible,
-                         is_owed ? 0 : policy_.least_open_energy);
+          comparison.add(sums, slab, audible, is_owed ? 0 : policy_.least_open_energy);
         });
     changed_ = std::move(comparison.changed);
     return comparison.finish();
@@ -207,8 +205,9 @@ class Rows {
     return moved_by(weak, policy_.lag / apart, model);
   }
 
-  // The destinations that may lag by the steps that were accepted for the sources. It reads only the
-  // cells of those with large steps, since the others move no row by more than they move themselves.
+  // The destinations that may lag by the steps that were accepted for the sources. It reads only
+  // the cells of those with large steps, since the others move no row by more than they move
+  // themselves.
   Lag moved_by_steps(const Model& model) {
     const PackedRows before = packed(layout_, rows_, 0);
     read(model, 0);
@@ -277,7 +276,7 @@ class Rows {
   const Layout& layout_;
   Shards rows_;
   std::vector<OwnRows> own_;
-  LabelSet changed_;  // By the last solve().
+  LabelSet changed_;                       // By the last solve().
   std::array<double, kMaxModes> least_{};  // A row with no more is taken to stay unread.
 };
 
@@ -331,7 +330,8 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
   const bool was_suspect = std::exchange(model.upkeep.is_suspect, false);
   // A sweep has just solved the destinations. Its rows may still be settling, which says nothing of
   // the stream. With three modes it ends with the sources.
-  const bool is_swept = model.upkeep.unsolved == 0 && !owes_rows(model) && layout.modes() > kMinModes;
+  const bool is_swept =
+      model.upkeep.unsolved == 0 && !owes_rows(model) && layout.modes() > kMinModes;
   model.upkeep.unchecked = model.upkeep.loud_drift = 0;
   for (int mode = kHostModes; owes_rows(model) && mode + 1 < layout.modes(); ++mode) {
     rows.solve(mode, model);
@@ -351,10 +351,13 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     rows.accept(model, mode);
     if (mode == 0) model.upkeep.read_sources = lag.read;
     model.upkeep.has_lagged |= !is_swept && pass > 0 && lag.is_common(context.settings);
-    model.upkeep.is_suspect |= (pass > 0 || !is_swept) && (was_suspect ? lag.near : lag.lagging) > policy.most_lagging * lag.read;
+    model.upkeep.is_suspect |= (pass > 0 || !is_swept) && (was_suspect ? lag.near : lag.lagging) >
+                                                              policy.most_lagging * lag.read;
     if (pass + 1 == policy.most_passes || (pass > 0 && !lag.is_common(context.settings))) break;
     // The destinations had their rows before this pass.
-    if (mode == 0 && (pass > 0 || is_swept) && !model.upkeep.has_lagged && !rows.moved_by_steps(model).is_common(context.settings)) break;
+    if (mode == 0 && (pass > 0 || is_swept) && !model.upkeep.has_lagged &&
+        !rows.moved_by_steps(model).is_common(context.settings))
+      break;
     rows.share(model, mode);
   }
   model.upkeep.unsolved = 0;
