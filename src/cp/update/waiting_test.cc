@@ -842,6 +842,25 @@ TEST_P(WaitingTest, WhatANewTeamForgotReachesTheRowsAtItsFirstFlushWithAllCells)
   EXPECT_FALSE(awaits_flush(root_model(replay)));
 }
 
+// A few stray cells tie a server to a component, and its own clients' rows are only its entry. No
+// sample of the sources that are read shows when such rows swing.
+TEST(Waiting, AServerThatLeansOnUnreadSourcesMakesTheModelSuspect) {
+  for (const auto& [members, clients] : {std::pair(1, 0), {1, 8000}, {3, 0}, {3, 8000}}) {
+    tensor::Entries entries = second_service();
+    for (uint64_t client = 0; client < 8; ++client)
+      entries.append({key(client), key(90'000), key(0), key(0)}, 3);
+    for (int cell = 0; cell < clients * 8; ++cell)
+      entries.append({key(100'000 + cell / 8), key(90'000), key(0), key(cell % 8)}, 1);
+    for (uint64_t hour = 0; hour < kHours; ++hour) entries.append(service(hour, 0, 1));
+    Replay replay({.settings = {.rank = 2, .effort = 0.002},
+                   .values = tensor::Values::kCount,
+                   .members = static_cast<size_t>(members)});
+    replay.load(entries);
+    refresh_now(replay);
+    EXPECT_EQ(replay.members()[0].model.upkeep.is_suspect, clients > 0) << members;
+  }
+}
+
 TEST(Settled, FollowsLabelsThatAreNumberedAnew) {
   tensor::Entries entries(3);
   for (uint64_t i = 0; i < 100; ++i) entries.append({key(5), key(i), key(0)}, 1);
