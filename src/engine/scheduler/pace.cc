@@ -95,6 +95,7 @@ void Pace::observe(const Facts& facts) {
   if (facts_.refresh == 0s) facts_.refresh = before.refresh;
   if (before.version != 0) follow_credit(before);
   if (before.is_held) turn_.held += facts.now - before.now;
+  turn_.has_refused |= before.turns_away;
   if (backlog_ && is_over(before)) {
     if (puts_off_model()) {
       turn_.interrupted = backlog_;
@@ -104,6 +105,7 @@ void Pace::observe(const Facts& facts) {
   }
   if (facts.version != before.version) {
     last_hold_ = turn_.held;
+    last_began_ = turn_.began.value_or(last_began_);
     is_outrun_ = turn_.refreshes > 0 && (is_outrun_ || turn_.refreshes > kPolicy.holds_beside_feed);
     published_ += before.pending;
     turn_ = {};
@@ -189,7 +191,7 @@ bool Pace::is_over(const Facts& before) {
   if (has_paused()) return true;
   if (facts_.version != before.version) {
     // Senders that were turned away during a long hold take a while to come back.
-    if (turn_.held > kPolicy.longest_hold) backlog.fed_at = now + kPolicy.longest_hold;
+    if (turn_.has_refused) backlog.fed_at = now + kPolicy.longest_hold;
     return !is_load() && now >= backlog.fed_at && (!is_full(before.pending) || facts_.pending == 0);
   }
 
@@ -197,8 +199,7 @@ bool Pace::is_over(const Facts& before) {
   if (before.is_held || (stored == 0 && !before.is_starved) || now < backlog.fed_at) return false;
   backlog.pressure.note(stored, now - before.now, facts_.full_admission);
   // A sender that is slower than the rounds, but too fast for versions, must not keep refreshes
-  // busy.
-  // The last refresh may have been of few cells, and a gap that is no pause must not pass for ease.
+  // busy. Nor may a brief gap pass for ease, because the last refresh was of few cells.
   const Duration span = std::max(facts_.refresh, kPolicy.noticeable);
   const bool is_short = span < kPolicy.taking * kPolicy.noticeable;
   const bool has_eased = backlog.pressure.has_eased(
@@ -246,6 +247,14 @@ Duration Pace::longest_pause() const {
                   backlog_->least_pause);
 }
 
+// In entries a second. Batches that come as fast after a break are that load again.
+double Pace::least_rate(const Backlog& load) const {
+  const Duration age = turn_.first_held.value_or(facts_.now) - load.began;
+  const double entries = published_ - load.published + facts_.pending;
+  return std::min(kPolicy.fastest_feed,
+                  kPolicy.resumed_rate * entries / to_seconds(std::max(age, kPolicy.noticeable)));
+}
+
 // A version may begin its refresh in a load's pause, or just before its senders are back. The load
 // goes on once more has come than a feed could have brought, and this is what it lacks for that.
 std::optional<uint64_t> Pace::missing_for_load() const {
@@ -254,15 +263,11 @@ std::optional<uint64_t> Pace::missing_for_load() const {
       facts_.version == 1 || facts_.refresh < kPolicy.noticeable) {
     return std::nullopt;
   }
-  const Backlog& load = turn_.interrupted ? *turn_.interrupted : *backlog_;
-  const double held = to_seconds(facts_.now - *turn_.first_held);
-  double rate = kPolicy.fastest_feed;
   // A load that has only slowed down may be a feed that is just too fast for versions.
-  if (turn_.has_paused || !turn_.interrupted) {
-    const double entries = published_ - load.published + turn_.first_held_entries - facts_.nonzeros;
-    const Duration age = std::max(*turn_.first_held - load.began, kPolicy.noticeable);
-    rate = std::min(rate, kPolicy.resumed_rate * entries / to_seconds(age));
-  }
+  const double rate = turn_.interrupted && !turn_.has_paused
+                          ? kPolicy.fastest_feed
+                          : least_rate(turn_.interrupted ? *turn_.interrupted : *backlog_);
+  const double held = to_seconds(facts_.now - *turn_.first_held);
   const uint64_t wanted = turn_.first_held_entries + std::max<uint64_t>(rate * held, trickle());
   return wanted - std::min(wanted, facts_.nonzeros + facts_.pending);
 }
@@ -282,11 +287,15 @@ bool Pace::should_put_off() const {
   if (!is_load() || facts_.version == 1 || !turn_.began || turn_.put_off == PutOff::kOver)
     return false;
   if (turn_.put_off == PutOff::kNotYet) {
+    // The load may have ended with its last version. A feed that follows must keep its model.
+    const Duration gathered = std::min(facts_.now - last_began_, kPolicy.longest_hold);
+    const double of_load = has_lasted() ? least_rate(*backlog_) * to_seconds(gathered) : 0;
     // A version that has begun to wait goes on with that, unless a load dwarfs what it had then.
-    const bool is_worth_it =
-        turn_.first_held ? facts_.pending >= kPolicy.dwarfing * turn_.first_held_entries
-                         : (facts_.refresh == 0s || is_worth_sharing(facts_.refresh)) &&
-                               (facts_.pending >= trickle() || facts_.now < backlog_->fed_at);
+    const bool is_worth_it = turn_.first_held
+                                 ? facts_.pending >= kPolicy.dwarfing * turn_.first_held_entries
+                                 : (facts_.refresh == 0s || is_worth_sharing(facts_.refresh)) &&
+                                       (facts_.pending >= std::max<double>(trickle(), of_load) ||
+                                        facts_.now < backlog_->fed_at);
     if (!is_worth_it) return false;
   }
   // The next refresh will take longer than the last by as much as the tensor has grown.
@@ -361,9 +370,10 @@ uint64_t Pace::allowance() const {
     return most - taken;
   }
   if (turn_.setbacks > kPolicy.holds_beside_feed) return 0;
-  const uint64_t small = std::min(kPolicy.small_entries, facts_.full_admission);
-  return std::max(facts_.gate_entries / 2,
-                  facts_.awaits_refresh && turn_.refreshes == 0 ? small : 0);
+  const bool is_first = facts_.awaits_refresh && turn_.refreshes == 0;
+  const uint64_t small = is_first ? std::min(kPolicy.small_entries, facts_.full_admission) : 0;
+  // A load would fill any room at once, and gains nothing by it. The new model may have less.
+  return is_load() && is_first ? small : std::max(facts_.gate_entries / 2, small);
 }
 
 }  // namespace tidecp::engine

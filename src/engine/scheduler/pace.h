@@ -105,6 +105,7 @@ class Pace {
     uint64_t first_held_entries = 0;  // Those of the tensor, and those that were pending.
     Time last_held;                   // When its last hold began.
     Duration held{};
+    bool has_refused = false;
     std::optional<uint64_t> pending_before_hold;  // Set while it is held.
     int setbacks = 0;   // Its holds that have ended with more pending than they began with.
     int refreshes = 0;  // That it has waited for to their end.
@@ -119,6 +120,7 @@ class Pace {
   bool is_over(const Facts& before);
   void follow_backlog();
   void follow_hold(const Facts& before);
+  double least_rate(const Backlog& load) const;
   std::optional<uint64_t> missing_for_load() const;
   void go_on_loading();
   bool should_put_off() const;
@@ -141,7 +143,8 @@ class Pace {
   bool is_outrun_ = false;  // The feed has voided a version's refreshes, and each since needed one.
   uint64_t published_ = 0;  // In entries.
   Turn turn_;
-  Duration last_hold_{};  // Of the last version.
+  Duration last_hold_{};  // These two are of the last version.
+  Time last_began_;
 };
 
 }  // namespace tidecp::engine

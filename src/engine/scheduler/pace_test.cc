@@ -50,13 +50,15 @@ class PaceTest : public testing::Test {
   }
 
   // Returns for how long the version took full admissions.
-  Duration version_under_pressure(uint64_t next = kFull) {
+  Duration version_under_pressure(uint64_t next = kFull, bool turns_away = false) {
     const Time began = facts_.now;
     while (round(kFull)) {
     }
     const Duration took = facts_.now - began;
+    facts_.turns_away = turns_away;
     hold(true, false);
     pass(facts_.opening);
+    facts_.turns_away = false;
     publish(next);
     return took;
   }
@@ -182,7 +184,7 @@ TEST_F(PaceTest, ALoadEndsSoonAfterItsLastBatch) {
 TEST_F(PaceTest, ALoadOutlastsTheAbsenceOfSendersThatWereTurnedAway) {
   facts_.nonzeros = 0;
   facts_.opening = 10s;
-  version_under_pressure(1);
+  version_under_pressure(1, /*turns_away=*/true);
   EXPECT_TRUE(round(1));
   starve(3s);
   EXPECT_TRUE(pace_.puts_off_model());
@@ -259,6 +261,20 @@ TEST_F(PaceTest, ACalmStreamAfterALoadIsPublishedAsUsual) {
   ASSERT_TRUE(pace_.is_load());
   EXPECT_FALSE(round(kFull / 10));
   EXPECT_FALSE(pace_.puts_off_model());
+}
+
+TEST_F(PaceTest, AFeedThatFollowsALoadsVersionAtOnceKeepsItsModel) {
+  facts_.nonzeros = 0;
+  facts_.opening = 10s;
+  version_under_pressure(0);
+  ASSERT_TRUE(pace_.is_load());
+  for (int version = 0; version < 60; ++version) {
+    round(kFull / 2);
+    ASSERT_FALSE(pace_.puts_off_model()) << version;
+    publish(0);
+    starve(700ms);
+  }
+  EXPECT_FALSE(pace_.is_load());
 }
 
 TEST_F(PaceTest, TheFeedGoesOnBesideTwoRefreshesAndThenAVersionMustCome) {
