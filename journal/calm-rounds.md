@@ -1,6 +1,6 @@
 # The hops of a calm round
 
-Signed models have since got [one sum too](cheaper-rounds.md#one-sum-for-signed-models).
+Signed models have since got [one sum too](cheaper-rounds.md#one-sum-for-signed-models). These hops now go [by hubs](hubs.md).
 
 ## The problem
 
