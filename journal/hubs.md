@@ -79,3 +79,19 @@ Packing and unpacking rows called helpers however few the rows were. They now do
 - **Seven waits remain, each for the slowest of all members.** Only a round that goes on without its slowest members would end that.
 - **Checks, flushes and surveys keep the lattice and the fixed tree.** A survey's merges rely on that tree. In a small tensor these jobs send several times the rounds' messages.
 - **Rows are coded for every pair of workers.** Empty patches take 8 MB a round on 300 nodes, and that grows with the square. It all passes the hubs.
+
+## On three nodes
+
+Hubs do nothing there, so we looked for other fixed costs. This is one profile of `bench --nodes 3 --window 40M --timed-hours 2 --rate 400k --seed 5` on four shared cores, in ns an entry of 7,070. The low rate magnifies what is paid for each version or reader.
+
+| Work | ns | Its largest part |
+|---|---|---|
+| Rounds | 370 | Stepping rows, 125 |
+| The model log | 170 | Encoding rows, 80 |
+| Readers' lists of the strongest rows | 150 | Ranking new layers, 75 |
+| All futexes | 140 | |
+| All page faults, and giving memory back | 105 | |
+| All sends | 80 | |
+| Packing and unpacking rows for others, in any job | 200 | Growing the messages, 30 |
+
+No change that we could see there would gain 1% of the whole, so none was made. Background work was over half.
