@@ -33,21 +33,20 @@ class Weights : public Scenario {
         0, [&](node::Node& node) { node.ledger().propose(ledger::Reweigh{weights}); }));
   }
 
-  // By the positions that each node owns in the latest version, since the sources hash evenly.
   bool await_shares(const std::vector<double>& shares) {
-    const auto is_reached = [&] {
-      if (state().latest()->figures.nonzeros < 100'000) return false;
-      const partition::Placement& placement = *state().latest()->placement;
-      std::vector<double> owned(shares.size());
-      for (size_t tile = 0; tile < placement.size(); ++tile) {
-        const Range range = placement.range(tile);
-        owned[placement.owner(tile)] += std::ldexp(range.last - range.first, -64) * shares.size();
-      }
-      return std::ranges::equal(owned, shares, [](double has, double due) {
-        return has < due + 0.15 && has > due - 0.25;
+    for (const Time end = world().now() + 2min; world().now() < end; world().run_for(1s)) {
+      std::vector<double> held(shares.size());
+      cluster().ask(0, [&](node::Node& node) {
+        for (const serve::NodeStatus& it : node.cluster().status().nodes) {
+          held[it.id] = it.metrics.nonzeros / 100'000.0 * shares.size();
+        }
       });
-    };
-    return world().run_until(is_reached, 2min, 100ms);
+      const auto is_near = [](double has, double due) {
+        return has < due + 0.1 && has > due - 0.25;
+      };
+      if (std::ranges::equal(held, shares, is_near)) return true;
+    }
+    return false;
   }
 
   void TearDown() override {}  // The clients' record lacks these batches.
