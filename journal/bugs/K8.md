@@ -254,3 +254,5 @@ The first design doubled the cost of the standard stream. There about 1% of the 
 **The cost.** On that stream the model's whole work for an entry rose from 1.89 to 2.37 us. A refresh reads all cells twice more, to solve the hosts. At 45M cells of `many-campaigns` the work rose from 2.1 to 6.1 us, part of it for more looks and refreshes.
 
 **What is left.** At 45M cells 1.3% of the destinations were off at one check, all within 2% of their own traffic. `test_hosts_rows_keep_up_with_a_stream` has that as an expected failure. A cluster also still cancels the hosts' job when a flush is overdue, so a feed that outruns a pass over all cells lets rows lag until it slows. We did not measure that.
+
+The solve after a refresh has since become part of its last sweep, and a sample looks for leaks. [That page](../passes-of-a-refresh.md#what-stands-in-the-way) has newer figures, some of them worse.
