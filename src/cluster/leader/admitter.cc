@@ -24,13 +24,6 @@ constexpr Duration kWriterMemory = 10s;
 // By then the root has made room for large offers, if it will at all.
 constexpr Duration kWaitForMoreRoom = 2500ms;
 
-// A round beside a refresh copies rows and labels, for which so full a cluster may lack the memory.
-// Its small batches wait instead, since they may be the ones that move its window.
-bool is_nearly_full(const ledger::Sizing& sizing) {
-  constexpr double kShare = 0.7;
-  return sizing.planned_bytes > 0 && sizing.tensor_bytes > kShare * sizing.planned_bytes;
-}
-
 }  // namespace
 
 Admitter::Admitter(net::Rpc& rpc, ledger::Ledger& ledger, const Reports& reports,
@@ -123,8 +116,7 @@ ledger::Advance Admitter::compose() {
 
   if (!offers_.empty()) {
     const bool open = may_admit(advance.publish.has_value());
-    const bool is_beside =
-        !advance.publish && now >= next_admission() && !is_nearly_full(ledger_.state().work.sizing);
+    const bool is_beside = !advance.publish && now >= next_admission();
     const std::optional<uint64_t> room = is_beside ? room_beside_refresh() : std::nullopt;
     if ((open || room) && ledger::Safety(ledger_.state()).may_write()) {
       advance.admit = take_offers(open ? UINT64_MAX : *room);
@@ -183,7 +175,11 @@ std::optional<uint64_t> Admitter::room_beside_refresh() const {
       held_.version != state.next_version()) {
     return std::nullopt;
   }
-  return *held_.most_pending - std::min(*held_.most_pending, state.backlog.pending_entries);
+  const uint64_t room =
+      *held_.most_pending - std::min(*held_.most_pending, state.backlog.pending_entries);
+  // Any part of a load would void the first version's refresh, and the rest be refused all the
+  // same.
+  return state.latest() == nullptr && offered_entries_ > room ? 0 : room;
 }
 
 std::optional<ledger::TurnAway> Admitter::next_turn_away() {

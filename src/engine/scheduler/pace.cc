@@ -237,6 +237,10 @@ uint64_t Pace::trickle() const {
                               (of_all + facts_.workers - 1) / facts_.workers, of_all);
 }
 
+uint64_t Pace::small_batch() const {
+  return std::min(kPolicy.small_entries, facts_.full_admission);
+}
+
 bool Pace::is_full(uint64_t entries) const { return entries >= share(kPolicy.full); }
 
 bool Pace::is_worth_sharing(Duration cost) const { return rest_ * cost >= kPolicy.noticeable; }
@@ -349,8 +353,11 @@ std::optional<uint64_t> Pace::most_pending() const {
   const Duration wait = facts_.awaits_refresh ? kPolicy.noticeable : kPolicy.longest_hold;
   if (!turn_.pending_before_hold || puts_off_model() || facts_.now < turn_.last_held + wait)
     return std::nullopt;
+  // Before the first version, any backlog would be a load that cannot be put off.
+  const uint64_t unstored = facts_.version == 1 ? std::max(trickle() - 1, small_batch())
+                                                : kPolicy.most_unstored * facts_.full_admission;
   return std::min(*turn_.pending_before_hold + allowance(),
-                  facts_.pending - facts_.unstored + kPolicy.most_unstored * facts_.full_admission);
+                  facts_.pending - facts_.unstored + unstored);
 }
 
 // The version must cover whatever is admitted, so anything beyond the gate's room calls for a
@@ -364,14 +371,13 @@ uint64_t Pace::allowance() const {
                        kPolicy.most_unstored * facts_.full_admission);
   // Unless as much again will fit, the feed would void this refresh and still be refused.
   const double taken = facts_.nonzeros + *turn_.pending_before_hold - turn_.first_held_entries;
-  if (!is_load() && !is_outrun_ && facts_.version > 1 &&
-      turn_.setbacks < kPolicy.holds_beside_feed &&
+  if (!is_load() && !is_outrun_ && turn_.setbacks < kPolicy.holds_beside_feed &&
       facts_.now >= turn_.last_held + kPolicy.longest_hold && 2 * taken <= most) {
     return most - taken;
   }
   if (turn_.setbacks > kPolicy.holds_beside_feed) return 0;
   const bool is_first = facts_.awaits_refresh && turn_.refreshes == 0;
-  const uint64_t small = is_first ? std::min(kPolicy.small_entries, facts_.full_admission) : 0;
+  const uint64_t small = is_first ? small_batch() : 0;
   // A load would fill any room at once, and gains nothing by it. The new model may have less.
   return is_load() && is_first ? small : std::max(facts_.gate_entries / 2, small);
 }

@@ -128,6 +128,7 @@ class Pace {
   bool has_lasted() const;  // Whether the backlog has outlasted a version.
   uint64_t share(double of_admission) const;
   uint64_t trickle() const;
+  uint64_t small_batch() const;
   bool is_full(uint64_t entries) const;
   bool is_worth_sharing(Duration cost) const;
   Duration longest_pause() const;

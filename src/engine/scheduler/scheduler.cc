@@ -28,6 +28,16 @@ Precedence precedence_in(const Plan& plan, bool refreshes_are_put_off) {
           plan.jobs.refreshing ? Precedence::Refresh::kRunning : Precedence::Refresh::kNone};
 }
 
+// A round beside a refresh copies rows and labels, for which a nearly full cluster may lack the
+// memory. What it admits meanwhile waits in the log.
+bool lacks_room_for_round(const Plan& plan) LOCKED {
+  constexpr double kShare = 0.7;
+  const ledger::Sizing& sizing = plan.state().work.sizing;
+  return plan.gate_closed() && plan.jobs.refreshing && !plan.jobs.refresh_done &&
+         plan.jobs.awaits_refresh && sizing.planned_bytes > 0 &&
+         sizing.tensor_bytes > kShare * sizing.planned_bytes;
+}
+
 }  // namespace
 
 std::optional<Step> Scheduler::decide(const Share& share, bool unpublished) {
@@ -88,7 +98,7 @@ void Scheduler::observe(const Plan& plan) {
 void Scheduler::plan_step(Plan& plan, Step& step) {
   const Precedence& rules = plan.rules;
   for (JobKind* kind : kinds_) kind->plan(plan);
-  if (rules.may_round()) {
+  if (rules.may_round() && !lacks_room_for_round(plan)) {
     step.through = round_end(attempt_, plan.through, pace_.puts_off_model());
     if (rules.is_load()) add_parts(attempt_, step.cuts, step.through);
     plan.through = step.through;

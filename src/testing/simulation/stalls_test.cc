@@ -17,6 +17,16 @@ class Stalls : public Scenario {
     ASSERT_FALSE(put(0, 2000));
   }
 
+  void begin_the_first_refresh() {
+    trial_.emplace(calm_plan(3), false);
+    ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 60s, 10ms));
+    for (const NodeId node : cluster().members())
+      cluster().machine(node).conditions().background_delay = 30s;
+    ASSERT_FALSE(put(0, 2000));
+    world().run_for(2s);
+    ASSERT_EQ(state().latest_version(), 0);
+  }
+
   void slow_down_the_only_holder(double slowness) {
     found(3);
     cluster().stop(2);
@@ -110,17 +120,47 @@ TEST_F(Stalls, ALargeBatchIsTakenBesideASecondRefresh) {
   EXPECT_FALSE(put(2, 20'000));
 }
 
-// journal/knowing-a-load.md, "The first version"
-TEST_F(Stalls, DISABLED_ALoadIsTakenBesideANewClustersFirstRefresh) {
-  trial_.emplace(calm_plan(3), false);
-  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 60s, 10ms));
-  for (const NodeId node : cluster().members())
-    cluster().machine(node).conditions().background_delay = 30s;
-  ASSERT_FALSE(put(0, 2000));
-  world().run_for(2s);
-  ASSERT_EQ(state().latest_version(), 0);
+TEST_F(Stalls, ALargeBatchIsTakenBesideANewClustersFirstRefresh) {
+  ASSERT_NO_FATAL_FAILURE(begin_the_first_refresh());
   const std::optional<Error> error = put(1, 20'000);
   EXPECT_FALSE(error) << error->what();
+}
+
+TEST_F(Stalls, ALoadLeavesANewClustersFirstVersionToOneRefresh) {
+  ASSERT_NO_FATAL_FAILURE(begin_the_first_refresh());
+  int ended = 0;
+  for (uint64_t seq = 1; seq <= 8; ++seq) {
+    world().spawn([&, seq] {
+      put(seq, 20'000);
+      ++ended;
+    });
+  }
+  EXPECT_TRUE(world().run_until([&] { return ended == 8 && state().latest_version() == 1; }, 40s));
+}
+
+// journal/bugs/ack_waits_for_refresh.md
+TEST_F(Stalls, ANearlyFullClusterAcknowledgesBesideARefreshAndMakesNoRound) {
+  Plan plan = calm_plan(3);
+  plan.options.memory_limit_bytes = 1 << 30;
+  plan.options.memory.cell_copies = 60'000;
+  found(plan);
+  const ledger::Sizing& sizing = state().work.sizing;
+  uint64_t seq = 0;
+  for (; sizing.tensor_bytes <= 0.72 * sizing.planned_bytes; world().run_for(10s))
+    ASSERT_FALSE(put(seq++, 100));
+  for (const NodeId node : cluster().members())
+    cluster().machine(node).conditions().background_delay = 30s;
+  ASSERT_FALSE(put(seq++, 100, 1e9));
+  world().run_for(1s);
+  const Version before = state().latest_version();
+  const uint64_t rounds = cluster().marks()["version takes entries"];
+  EXPECT_FALSE(put(seq, 10));
+  EXPECT_LT(took_, 2s);
+  world().run_for(5s);
+  EXPECT_EQ(state().latest_version(), before);
+  EXPECT_EQ(cluster().marks()["version takes entries"], rounds);
+  EXPECT_TRUE(world().run_until([&] { return state().backlog.pending_entries == 0; }, 5min));
+  EXPECT_GT(cluster().marks()["version takes entries"], rounds);
 }
 
 TEST_F(Stalls, ASlowNodeLosesItsWorkThoughItAloneHoldsABatch) {
