@@ -13,3 +13,5 @@ Found by a model measuring 0.6.0: acknowledgements waited 13 to 26 s. On one nod
   `OfASenderWithOneBatchInFlightWaitsOnlyForANewClustersFirstRefresh` demanded that a batch of 30 entries wait out a refresh, and now demands that it joins that version.
 
 **Open in a nearly full cluster.** Refusing its small batches also refused the new bins that move its window, and `test_later_hours_get_into_a_cluster_that_a_surge_has_filled` failed on a busy machine. They now wait for the refresh, as in 0.6.0.
+
+**Fixed in 0.8.1.** It was the round that took the memory, and not the admission. So a nearly full cluster admits as any other does, and leaves the round until the refresh has ended. **Test:** `Stalls.ANearlyFullClusterAcknowledgesBesideARefreshAndMakesNoRound`.

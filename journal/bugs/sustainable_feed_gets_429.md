@@ -37,3 +37,7 @@ A second model read `Backlog.OfASender…`. It still checks that a version waits
 Batches are [admitted beside a version's first refresh](../pace.md), up to half of the tensor, and `Stalls.ALargeBatchIsTakenWhileTheQueueHasRoom` passes. If they call for a second refresh, offers are still turned away after 4 s, or no version might ever come. `Stalls.DISABLED_ALargeBatchIsTakenBesideASecondRefresh` shows that.
 
 One thread at 100,000 entries a second, with seed 904417, has since had no refusal in 700 batches, in one run. Letting offers wait 8 s was rejected on paper: in the one trace with refusals they would have had to wait 8.4 s, and senders try another node after 10.
+
+## In 0.8.1
+
+A feed is [admitted beside a second refresh too](../one-refresh-a-version.md), and `Stalls.ALargeBatchIsTakenBesideASecondRefresh` passes. Beside a third it is still refused, or no version might ever come.

@@ -348,11 +348,16 @@ std::optional<Pace::Invitation> Pace::invitation() const {
   return Invitation{share(kPolicy.full)};
 }
 
+// Of the present hold. Batches wait a little longer to spare a version its third refresh.
+Duration Pace::held_for() const {
+  const bool is_again = facts_.awaits_refresh && turn_.refreshes > 0;
+  return facts_.now - turn_.last_held - (is_again ? kPolicy.longest_hold - kPolicy.noticeable : 0s);
+}
+
 std::optional<uint64_t> Pace::most_pending() const {
   // A check may leave so little room that even a small batch beside it calls for another.
   const Duration wait = facts_.awaits_refresh ? kPolicy.noticeable : kPolicy.longest_hold;
-  if (!turn_.pending_before_hold || puts_off_model() || facts_.now < turn_.last_held + wait)
-    return std::nullopt;
+  if (!turn_.pending_before_hold || puts_off_model() || held_for() < wait) return std::nullopt;
   // Before the first version, any backlog would be a load that cannot be put off.
   const uint64_t unstored = facts_.version == 1 ? std::max(trickle() - 1, small_batch())
                                                 : kPolicy.most_unstored * facts_.full_admission;
@@ -372,7 +377,7 @@ uint64_t Pace::allowance() const {
   // Unless as much again will fit, the feed would void this refresh and still be refused.
   const double taken = facts_.nonzeros + *turn_.pending_before_hold - turn_.first_held_entries;
   if (!is_load() && !is_outrun_ && turn_.setbacks < kPolicy.holds_beside_feed &&
-      facts_.now >= turn_.last_held + kPolicy.longest_hold && 2 * taken <= most) {
+      held_for() >= kPolicy.longest_hold && 2 * taken <= most) {
     return most - taken;
   }
   if (turn_.setbacks > kPolicy.holds_beside_feed) return 0;

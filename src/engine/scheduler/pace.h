@@ -132,6 +132,7 @@ class Pace {
   bool is_full(uint64_t entries) const;
   bool is_worth_sharing(Duration cost) const;
   Duration longest_pause() const;
+  Duration held_for() const;
   uint64_t allowance() const;
 
   const int rest_;

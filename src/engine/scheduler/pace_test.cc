@@ -288,7 +288,7 @@ TEST_F(PaceTest, TheFeedGoesOnBesideTwoRefreshesAndThenAVersionMustCome) {
   for (int i = 0; i < 100; ++i) round(kFull, 10ms);
   ++facts_.refreshes;
   hold(true, true);
-  pass(2s);
+  pass(4s);
   EXPECT_EQ(pace_.most_pending(), facts_.pending + facts_.gate_entries / 2);
   pass(1s);
   while (pace_.most_pending() >= facts_.pending + kFull) round(kFull, 10ms);
@@ -296,7 +296,7 @@ TEST_F(PaceTest, TheFeedGoesOnBesideTwoRefreshesAndThenAVersionMustCome) {
   for (const uint64_t allowed : {facts_.gate_entries / 2, uint64_t{0}}) {
     ++facts_.refreshes;
     hold(true, true);
-    pass(3s);
+    pass(5s);
     EXPECT_EQ(pace_.most_pending(), facts_.pending + allowed);
     round(allowed);
   }
@@ -309,7 +309,7 @@ TEST_F(PaceTest, AFeedThatOutgrewOneRefreshIsNotAdmittedBesideTheNext) {
   for (int i = 0; i < 300; ++i) round(kFull, 10ms);
   ++facts_.refreshes;
   hold(true, true);
-  pass(3s);
+  pass(5s);
   EXPECT_EQ(pace_.most_pending(), facts_.pending + facts_.gate_entries / 2);
 }
 
