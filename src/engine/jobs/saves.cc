@@ -82,6 +82,9 @@ std::optional<SaveScope> Saves::take_start(const Plan& plan) {
   const bool at_rest = !plan.jobs.filling_host && is_quiet(plan);
   const bool is_idle = at_rest && plan.attempt.workers->size() <= kMostIdleSavers &&
                        idle_saves_.is_paid(plan.now(), plan.share.model.summary);
+  const double nonzeros = plan.tallies.empty()
+                              ? plan.share.store.nonzeros() * plan.attempt.workers->size()
+                              : stored_cells(plan.tallies);
   const SaveOccasion occasion{plan.share.through,
                               is_idle,
                               saves_as_in_load() ? std::optional(load_growth_) : std::nullopt,
@@ -90,6 +93,7 @@ std::optional<SaveScope> Saves::take_start(const Plan& plan) {
                               plan.now() - saved_at_,
                               &plan.share.store,
                               plan.jobs.filling_host,
+                              nonzeros,
                               plan.pace.puts_off_model()};
   if (!checkpoint_is_due(plan.attempt, occasion) || !ledger::Safety(plan.state()).may_save_window())
     return std::nullopt;

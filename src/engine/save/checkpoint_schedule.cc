@@ -44,9 +44,8 @@ double most_log_bytes(const Attempt& attempt, const SaveOccasion& occasion = {})
   const BinStage stage = bin_stage(attempt, occasion);
   if (stage == BinStage::kClosed) return least;
 
-  const double nonzeros = occasion.store != nullptr ? occasion.store->nonzeros() * nodes : 0;
-  const std::optional<double> room =
-      log_room_bytes(state, occasion.load_growth.value_or(1) * nonzeros, occasion.is_cells_only);
+  const std::optional<double> room = log_room_bytes(
+      state, occasion.load_growth.value_or(1) * occasion.nonzeros, occasion.is_cells_only);
   const double stretch = stage == BinStage::kClosing ? kPolicy.closing_log_factor : 1;
   double most = stretch * usual_log_bytes(state.catalog, nodes);
   // No recovery in a load is quick, and each save would write much of the open bin again.

@@ -24,6 +24,7 @@ struct SaveOccasion {
   Duration since_save{};                     // Or since the attempt began.
   const tensor::CellStore* store = nullptr;  // The root's cells, which stand for those of all.
   bool is_filling_a_host = false;
+  double nonzeros = 0;         // Of all workers. The root's share may be half of an even one.
   bool is_cells_only = false;  // The rounds are, and so the disks keep no deliveries.
 };
 
