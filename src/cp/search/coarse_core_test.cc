@@ -194,6 +194,17 @@ TEST(CrowdedModel, OwesAnAllowanceForTwoPercentOfGrowth) {
   summary.accounts.now.changed += 0.021 * summary.energy;
   const Debt debt(settings, summary, *replay.members()[0].model.watch, tensor::Values::kBinary);
   EXPECT_GE(debt.energy() - debt.of_rivals(), allowance(summary));
+
+  // Far less growth will do if the model explains none of it, whatever the last searches gained.
+  summary = replay.summary();
+  Watch calm = *replay.members()[0].model.watch;
+  calm.figures.pace = 0;
+  summary.accounts.now.changed += 2 * allowance(summary);
+  const Debt later(settings, summary, calm, tensor::Values::kBinary);
+  const double if_explained = later.energy();
+  summary.accounts.now.unexplained += 2 * allowance(summary);
+  EXPECT_LT(if_explained, allowance(summary));
+  EXPECT_GE(later.energy(), allowance(summary));
 }
 
 }  // namespace

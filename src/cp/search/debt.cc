@@ -50,7 +50,7 @@ double Debt::energy() const {
   const double at_stake = policy_.is_decisive(pattern, allowance_, mean_energy(summary_))
                               ? std::min(pattern, kLeadPerTurnover * changed_since_sweep())
                               : 0;
-  return std::max(of_rivals() + of_rows(), at_stake);
+  return std::max(std::max(of_rivals(), of_lost_fit()) + of_rows(), at_stake);
 }
 
 double Debt::of_rivals() const {
@@ -91,6 +91,16 @@ double Debt::of_rows() const {
   const double absorbed = values_ == tensor::Values::kCount ? kAbsorbedCounts : 0;
   return std::max(pace() * unsearched() - (is_crowded(grams_) ? 0 : due), 0.0) +
          absorbed * (accounts.now.unexplained - accounts.swept.unexplained);
+}
+
+// A crowded model can make room for new cells by sharing its services in another way, which costs
+// far less than any component that a scout would displace. So a refit may win back all the fit that
+// it has lost since its last sweep.
+double Debt::of_lost_fit() const {
+  if (!is_crowded(grams_)) return 0;
+  const Accounts& accounts = summary_.accounts;
+  const double usual = changed_since_sweep() * residual_energy(summary_) / summary_.energy;
+  return accounts.now.unexplained - accounts.swept.unexplained - usual;
 }
 
 Accounts Debt::cleared(double debt) const {

@@ -48,6 +48,7 @@ class Debt {
   double most_unswept() const;
   double pace() const;
   double of_rows() const;
+  double of_lost_fit() const;
   double best_of_probes() const;
   std::vector<Holes> all_holes() const;
 
