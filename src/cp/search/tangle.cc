@@ -11,6 +11,11 @@ constexpr double kRideInflation = 3;
 // stream, and up to 0.9 on real logs.
 constexpr double kCrowded = 0.1;
 
+// So many of the components also make a crowd, if each overlaps others at both ends: by this sum of
+// squared cosines, besides its nearest one, with which it may only be folded.
+constexpr double kShareOfACrowd = 0.25;
+constexpr double kLeastOverlap = 0.1;
+
 // A member of a family is alike to more than this many components, itself included.
 constexpr double kLeastAlike = 2.5;
 
@@ -37,7 +42,11 @@ bool is_crowded(const PerMode& grams) {
     const Small cosines = squared_cosines(gram);
     return cosines.sum() - cosines.trace() > kCrowded * cosines.size();
   };
-  return shared(grams[0]) || shared(grams[1]);
+  Eigen::ArrayXXd pairs = squared_cosines(grams[0].cwiseProduct(grams[1]));
+  pairs.matrix().diagonal().setZero();
+  const Eigen::ArrayXd overlaps = pairs.rowwise().sum() - pairs.rowwise().maxCoeff();
+  return shared(grams[0]) || shared(grams[1]) ||
+         (overlaps > kLeastOverlap).count() > kShareOfACrowd * overlaps.size();
 }
 
 std::optional<Ride> ride_on(const PerMode& grams, uint64_t seed) {

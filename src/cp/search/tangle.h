@@ -22,8 +22,8 @@ double inflation(const PerMode& grams);
 // Whether they cancel as much as a ride makes them. Less comes of patterns that overlap.
 bool holds_a_ride(const PerMode& grams);
 
-// Whether most components share a host, as in the logs of one site. Only such models have been seen
-// to gain by cancelling.
+// Whether most components share a host, as in the logs of one site, or many share a few services.
+// Only such models have been seen to gain by cancelling.
 bool is_crowded(const PerMode& grams);
 
 struct Ride {

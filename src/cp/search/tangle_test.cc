@@ -66,6 +66,20 @@ TEST(Tangle, ComponentsThatShareNoHostHaveNoRide) {
   EXPECT_FALSE(ride_on(it.search.best().grams, 1));
 }
 
+// The first components form groups of this size, whose columns of hosts have a cosine of 0.7.
+PerMode grams_with_groups(int components, int group) {
+  Small hosts = Small::Identity(32, 32);
+  for (int first = 0; first < components; first += group)
+    hosts.block(first, first, group, group).setConstant(0.7).diagonal().setOnes();
+  return {hosts, hosts, Small::Identity(32, 32), Small::Identity(32, 32)};
+}
+
+TEST(Tangle, ComponentsThatShareServicesAreACrowdEvenBesideManyOthers) {
+  EXPECT_TRUE(is_crowded(grams_with_groups(15, 5)));
+  EXPECT_FALSE(is_crowded(grams_with_groups(5, 5)));
+  EXPECT_FALSE(is_crowded(grams_with_groups(32, 2)));
+}
+
 class TangleTest : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Members, TangleTest, testing::Values(1, 3));
 
