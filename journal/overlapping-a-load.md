@@ -60,9 +60,13 @@ A load's saves also run at the usual priority, since overlap leaves a slow machi
 On 48 nodes a stripe can do without three. If a fourth was 250 ms late, the stripe was sent again with more redundancy, also to the slow nodes. Under a backlog of 1.5M entries a worker it now waits 2 s.
 **We could not show a gain.** Twenty nodes, of which five were stopped for a quarter of the time, sent 34.7 bytes an entry before and 34.3 after. On one overloaded machine the majority is slow too, which already lengthens the wait.
 
+## On 48 machines
+
+The first five minutes of the full size, on bdda2ca3, stored about 55M entries/s between refreshes, once three admissions could go ahead. 0.8.0 had made 24M on other machines of that kind. Shares by speed came in the same build, so this is not the gain of these changes alone. The run also showed [a save too many](bugs/log_sized_by_the_roots_share.md).
+
 ## What stands in the way
 
 - **Processor time.** An entry of a load takes about 840 ns in the nodes and 215 in its generator here, with the load's refreshes, and 2,400 on those machines. No function has a tenth of it. The largest parts are apply, the generator, and a body of 40 bytes that goes through TLS.
 - **The code.** Any minority may be lost, so a stripe is more than doubled, and is two thirds of what a load sends.
-- **A seal is three passes in a row:** writing, coding, and reading the coded copy back. It took 40 to 60 s for 85M cells a node at the lowest priority. The timeline now shows the three, of which writing was three quarters on one machine.
+- **A seal is three passes in a row:** writing, coding, and reading the coded copy back. It took 40 to 60 s for 85M cells a node at the lowest priority. On the 48, the last machine wrote for 50 s, and the other two passes took 16 s each, nearly all of it waiting. A bin arrives in 100 s there, so a faster load would wait for its seals.
 - Small fragments in a feed were not changed.

@@ -78,6 +78,48 @@ TEST_F(Load, SendsItsEntriesCompressed) {
   EXPECT_LT(total(&serve::NodeMetrics::round_bytes_sent) / 2e6, 36);
 }
 
+// No tile moves, and nine entries in ten have one source, which is not the root's.
+TEST_F(Scenario, ALoadsLogIsNotSizedByTheRootsSmallShare) {
+  constexpr uint64_t kBatches = 600;
+  Plan plan = calm_plan(3);
+  plan.producers = 0;
+  plan.options.retain_seconds = 8 * 3600;
+  plan.options.engine.strategy = partition::Strategy::kNaive;
+  plan.options.engine.round_entries = 2000;
+  plan.options.engine.refresh_rest = 10'000;
+  plan.options.engine.least_log_bytes = 20'000;
+  trial_.emplace(plan, std::getenv("TIDECP_VERBOSE") != nullptr);
+  ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == 3; }, 60s, 10ms));
+  uint64_t next = 0;
+  int senders = 0;
+  const auto send = [&] {
+    while (next < kBatches) {
+      const uint64_t seq = next++;
+      tensor::Entries entries(flows::kFlowModes);
+      for (uint64_t i = 1000 * seq; i < 1000 * (seq + 1); ++i) {
+        const uint64_t source = i % 10 == 0 ? mix(i) % 1000 : 1;
+        entries.append({{0, source}, {0, i % 2000}, {0, i / 2000}, {0, 3600 * 490'000}}, 1);
+      }
+      const auto put = [&](node::Node& node) { node.batches().put("p", seq, entries); };
+      while (cluster().ask(seq % 3, put)) world().run_for(100ms);
+    }
+    --senders;
+  };
+  for (; senders < 12; ++senders) world().spawn(send);
+  const auto metrics_at = [&](uint64_t batches) {
+    EXPECT_TRUE(world().run_until([&] { return state().batches.count >= batches; }, 10min, 1ms));
+    serve::NodeMetrics metrics;
+    cluster().ask(0, [&](node::Node& node) { metrics = node.cluster().metrics(); });
+    return metrics;
+  };
+  const serve::NodeMetrics early = metrics_at(kBatches / 4);
+  const serve::NodeMetrics late = metrics_at(kBatches);
+  EXPECT_LT(late.entries_applied, 1000 * kBatches / 10);
+  EXPECT_EQ(late.checkpoints, early.checkpoints);
+  EXPECT_TRUE(world().run_until([&] { return senders == 0; }, 60s));
+  trial_.reset();  // The clients' record lacks these batches.
+}
+
 class LoadWithASlowWorker : public Load {
  protected:
   static constexpr uint64_t kRoundEntries = 500;
