@@ -16,6 +16,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from ingest_kafka import Discarder, discarder
@@ -58,7 +59,7 @@ def zeek_json(count: int, seed: int) -> Iterator[str]:
         yield json.dumps({name: value for name, value in it.items() if value != "-"}, separators=(",", ":"))
 
 
-def nfdump(count: int, seed: int) -> Iterator[str]:
+def nfdump(count: int, seed: int, routers: int = 1) -> Iterator[str]:
     """A row for each direction. One request and three replies in a hundred are missing."""
     dice = random.Random(seed)
     yield "ts,te,td,sa,da,sp,dp,pr,flg,fwd,stos,ipkt,ibyt,opkt,obyt,in,out,sas,das,smk,dmk,dtos,dir,ra,eng,exid"
@@ -66,14 +67,20 @@ def nfdump(count: int, seed: int) -> Iterator[str]:
         began, lasted = float(str(it["ts"])), float(str(it["duration"]))
         times = ",".join(time.strftime("%F %T", time.gmtime(at)) for at in (began, began + lasted))
         kind = "TCP,...AP.SF" if it["proto"] == "tcp" else "UDP,........"
+        router = f"10.9.9.{1 + dice.randrange(routers)}"
         for one, other, ways, share in ("orig", "resp", "1,2", 0.99), ("resp", "orig", "2,1", 0.97):
             ends = ",".join(str(it[f"id.{end}_{part}"]) for part in "hp" for end in (one, other))
             sizes = f"{it[f'{one}_pkts']},{it[f'{one}_ip_bytes']}"
             if dice.random() < share:
-                yield f"{times},{lasted:.3f},{ends},{kind},0,0,{sizes},0,0,{ways},0,0,0,0,0,0,10.9.9.1,0/0,1"
+                yield f"{times},{lasted:.3f},{ends},{kind},0,0,{sizes},0,0,{ways},0,0,0,0,0,0,{router},0/0,1"
 
 
-FORMS: dict[str, Callable[[int, int], Iterator[str]]] = {"conn.log": zeek, "conn.json": zeek_json, "nfdump.csv": nfdump}
+FORMS: dict[str, Callable[[int, int], Iterator[str]]] = {
+    "conn.log": zeek,
+    "conn.json": zeek_json,
+    "nfdump.csv": nfdump,
+    "routers.csv": partial(nfdump, routers=20),
+}
 PACKED = "conn.log.gz", "conn.json.gz"
 
 

@@ -62,7 +62,8 @@ class Discarder(BaseHTTPRequestHandler):
             query, known = dict(parse_qsl(urlsplit(self.path).query)), list(self.cursors.values())
             times, since = range(int(query.get("from", 0)), int(query.get("to", 2**62))), int(query.get("since", 0))
             cursors = [it for it in known[since:] if it["producer"].startswith(query["prefix"]) and it["time"] in times]
-            self.reply(cursors=cursors, serial=len(known), epoch="1")
+            unset = dict.fromkeys(["first_seq", "history_start", "complete_from", "next"])
+            self.reply(cursors=cursors, serial=len(known), epoch="1", **unset)
         elif self.path.startswith("/v1/producers?"):
             self.reply(producers=[])
         elif self.path.startswith("/v1/producers"):

@@ -178,12 +178,14 @@ class PromiseTest : public ingest::IngestTest, public testing::WithParamInterfac
 
   void send() { EXPECT_EQ(run(cluster_).failed_files, 0) << messages_; }
 
+  void send_alone(const Log& log) {
+    const std::filesystem::path path = add_file(log);
+    send();
+    remove(path);
+  }
+
   void send_each_alone() {
-    for (const Log& log : logs_) {
-      const std::filesystem::path path = add_file(log);
-      send();
-      remove(path);
-    }
+    for (const Log& log : logs_) send_alone(log);
   }
 
   void send_through_pipe(const std::string& text) {
@@ -406,16 +408,37 @@ TEST_P(PromiseTest, RunsInAnyOrderKeepTheBounds) {
 
 TEST_P(PromiseTest, RunsThatFindNoRosterKeepTheBounds) {
   for (const Log& log : logs_) {
-    const std::filesystem::path path = add_file(log);
-    send();
-    remove(path);
+    send_alone(log);
     cluster_.forget_rosters();
   }
   expect_bounds();
 }
 
+// What parallel runs may meet, in a fixed order: a log finds only the roster of an earlier one, which
+// had found none itself.
+TEST_P(PromiseTest, RunsThatFindOnlyAnOlderRosterKeepTheBounds) {
+  for (const size_t apart : {2, 3}) {
+    for (size_t turn = 0; turn < 2 * apart; ++turn) {
+      cluster_.clear();
+      const size_t first = turn;
+      std::vector<bool> is_sent(logs_.size());
+      for (size_t at = first, sent = 0; sent < logs_.size(); ++at) {
+        const size_t log = at % logs_.size();
+        if (is_sent[log]) continue;
+        cluster_.forget_rosters();
+        for (const size_t it : {log, log + apart}) {
+          if (it >= logs_.size() || is_sent[it]) continue;
+          is_sent[it] = true;
+          ++sent;
+          send_alone(logs_[it]);
+        }
+      }
+      expect_bounds();
+    }
+  }
+}
+
 TEST_P(PromiseTest, ParallelRunsKeepTheBounds) {
-  if (is_untidy_) GTEST_SKIP() << "whether it keeps them depends on the order of the threads";
   std::vector<ingest::Plan> plans(logs_.size(), plan_);
   for (size_t at = 0; at < logs_.size(); ++at) plans[at].paths = {add_file(logs_[at])};
   {

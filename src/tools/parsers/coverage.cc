@@ -230,7 +230,9 @@ Coverage::Track& Coverage::track_of(Clock& clock, const Sighting& record) {
   const auto is_in_use = [&](const Track& it) { return rows_ - it.last_row <= kTellingRows; };
   if (above < tracks.size() && end >= tracks[above].first - longest_lag(record) &&
       (above == 0 || is_in_use(tracks[above]))) {
-    return tracks[above];  // The record has waited in its exporter.
+    // The record has waited in its exporter. A stray one does not stay in use by that.
+    if (tracks[above].last > tracks[above].first) tracks[above].last_row = rows_;
+    return tracks[above];
   }
   if (above == 0) return begin_track(clock, end, end);
   // The stretch in use may have grown into one that a stray record or a later log has left.
@@ -323,8 +325,10 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
 
 Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t step, int64_t ahead) {
   const bool was_idle = !clock.pace.is_steady();
-  // A device that often pauses while its log goes on has such pauses.
-  const bool is_alone = ahead < std::min(step / 2, kWindow);
+  // A device that often pauses while its log goes on has such pauses. But a few late records of
+  // others may take a log across a gap in small steps.
+  const uint64_t rows = rows_ - std::max(log_.first_row, clock.tracks[clock.current].last_row);
+  const bool is_alone = ahead < std::min(step / 2, kWindow) && (rows > kSteadyRecords || !has_late_records_);
   const int64_t habit = is_alone ? std::min(step, std::exchange(clock.last_silence, step)) : 0;
   clock.pace = {.longest_step = std::max(clock.pace.longest_step, habit)};
   // A device of an older series may show a gap that the log's others never had.
@@ -339,7 +343,7 @@ Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t st
     for (Clock& other : std::views::values(clocks_)) {
       if (&other != &clock && lies_before_gap(other)) cross_gap(other);
     }
-    log_.gap = {rows_, elapsed_, ahead};
+    log_.gap = {rows_, elapsed_, std::max(ahead, std::min(step, kWindow))};
     gap_rows_.push_back(rows_);
     if (gap_rows_.size() > kTellingRows) gap_rows_.pop_front();
   }
