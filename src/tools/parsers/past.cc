@@ -276,7 +276,7 @@ Copy Past::take_copy(uint64_t ends, int64_t start, const Sighting& record) {
 
 void Past::absorb(const Past& other) {
   for (const auto& [ends, connection] : other.connections_) {
-    if (is_open(connection) || connections_.contains(ends)) merge(ends, connection);
+    if (is_open(connection) || places_.contains(ends)) merge(ends, connection);
   }
   for (const Coverage::Device& device : other.coverage_.devices()) coverage_.take_over(device);
   has_begins_ |= other.has_begins_;
@@ -290,13 +290,15 @@ void Past::merge(uint64_t ends, Connection connection) {
 }
 
 Connection* Past::find(uint64_t ends) {
-  const auto found = connections_.find(ends);
-  return found == connections_.end() ? nullptr : &found->second;
+  const auto found = places_.find(ends);
+  return found == places_.end() ? nullptr : &connections_[found->second].second;
 }
 
 Connection& Past::put(uint64_t ends, const Connection& connection) {
   if (connections_.size() >= room_) forget_oldest();
-  return connections_.insert_or_assign(ends, connection).first->second;
+  const auto [place, is_new] = places_.try_emplace(ends, connections_.size());
+  return is_new ? connections_.emplace_back(ends, connection).second
+                : connections_[place->second].second = connection;
 }
 
 // Open connections have a share of their own, so that a flood of short ones cannot push them out.
@@ -323,7 +325,7 @@ void Past::forget_oldest() {
   };
   if (!keeps_ended_) departed_.forget_until(coverage_.elapsed() - kFlowAfterlife);
   Forgetting losses(*this);
-  absl::erase_if(connections_, [&](const auto& it) {
+  std::erase_if(connections_, [&](const auto& it) {
     const Connection& connection = it.second;
     if (connection.row >= oldest_kept[is_open(connection)]) return false;
     if (awaits_copy(connection)) {
@@ -336,6 +338,8 @@ void Past::forget_oldest() {
     losses.add(loss_of(connection), connection);
     return true;
   });
+  places_.erase(places_.begin(), places_.end());  // Unlike clear(), it keeps the table.
+  for (const auto& [ends, connection] : connections_) places_.emplace(ends, places_.size());
   losses.tell(coverage_, longest_lag_);
   forgot_at_ = coverage_.elapsed();
   room_ = std::max(limits_.connections / 4, connections_.size() * 5 / 4);

@@ -94,7 +94,7 @@ class Past {
   // Learns these from a record that goes on with a connection.
   void note_further(const Connection& connection, const Sighting& record);
 
-  void prefetch(uint64_t ends) const { connections_.prefetch(ends); }
+  void prefetch(uint64_t ends) const { places_.prefetch(ends); }
 
   // Valid until the next put().
   Connection* find(uint64_t ends);
@@ -184,7 +184,9 @@ class Past {
 
   const Limits limits_;
   size_t room_;  // At this size it forgets some.
-  absl::flat_hash_map<uint64_t, Connection> connections_;
+  // New ones are appended, since a write to a large table's slot waits for the memory.
+  std::vector<std::pair<uint64_t, Connection>> connections_;
+  absl::flat_hash_map<uint64_t, uint32_t> places_;
   absl::flat_hash_map<uint64_t, Handover::Ended> ended_;
   absl::flat_hash_map<uint16_t, uint32_t> devices_;  // By observer, or 0 if it has several.
   std::vector<Loan> loans_;
