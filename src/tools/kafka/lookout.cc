@@ -125,7 +125,12 @@ Lookout::~Lookout() {
 }
 
 void Lookout::join(int32_t partitions, int64_t time) {
-  if (!client_) client_.emplace(source_);
+  if (!client_) {
+    Source lean = source_;  // Messages take far more memory than their packed bytes.
+    if (!lean.settings.contains("max.partition.fetch.bytes"))
+      lean.settings.try_emplace("fetch.message.max.bytes", "262144");
+    client_.emplace(lean);
+  }
   if (time + kReadAhead < from_) {
     ++round_;
     from_ = time;
