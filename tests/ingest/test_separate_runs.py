@@ -2,28 +2,21 @@
 
 import os
 import subprocess
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from promises.nemesis import eventually
+from promises.nemesis import Cluster, eventually
 from support.exporter_rows import A, B, T, iso, nfdump
-from support.plant import Cell, await_cells, running
+from support.plant import running
 from support.trial import TIDECP, StartCluster
 
 
-def stored_after(
-    start_cluster: StartCluster, folder: Path, *runs: tuple[Path, list[str]], sends_folder: bool = False
-) -> tuple[int, int]:
+def stored(cluster: Cluster) -> tuple[int, int]:
     """The count and the unsure rows."""
-    cluster = start_cluster(1, rank=2)
     url = cluster.urls[0]
-    for number, (program, rows) in enumerate(runs):
-        log = folder / "logs" / f"{number}.log"
-        log.parent.mkdir(exist_ok=True)
-        log.write_text("".join(f"{row}\n" for row in rows))
-        subprocess.run([program, "ingest", "--url", url, log.parent if sends_folder else log], check=True)
 
     def is_current() -> bool:
         latest = cluster.transport.get(f"{url}/v1/versions/latest")
@@ -32,6 +25,20 @@ def stored_after(
     eventually("a version with every batch", is_current)
     cells = cluster.transport.request("POST", f"{url}/v1/query", '{"from":0}').json()["rows"]
     return sum(it["count"] for it in cells), sum(it["unsure"] for it in cells)
+
+
+def stored_after(
+    start_cluster: StartCluster, folder: Path, *runs: tuple[Path, list[str]], sends_folder: bool = False
+) -> tuple[int, int]:
+    cluster = start_cluster(1, rank=2)
+    url = cluster.urls[0]
+    for number, (program, rows) in enumerate(runs):
+        log = folder / "logs" / f"{number}.log"
+        log.parent.mkdir(exist_ok=True)
+        log.write_text("".join(f"{row}\n" for row in rows))
+        subprocess.run([program, "ingest", "--url", url, log.parent if sends_folder else log], check=True)
+
+    return stored(cluster)
 
 
 def calls(router: str, ports: range) -> list[str]:
@@ -100,25 +107,60 @@ def test_open_connections_are_handed_on_across_the_upgrade(
     assert stored_after(start_cluster, tmp_path, *zip(programs, logs, strict=True)) == (300, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="separate followers do not know of each other's rows")
-def test_a_flow_counts_once_though_each_routers_log_has_its_own_follower(
-    start_cluster: StartCluster, tmp_path: Path
-) -> None:
-    cluster = start_cluster(1, rank=2)
-    logs = {router: tmp_path / f"{router}.log" for router in ("10.9.9.1", "10.9.9.2")}
-    cells: list[Cell] = []
+Write = Callable[..., tuple[int, int]]
+
+
+@pytest.fixture
+def write(start_cluster: StartCluster, tmp_path: Path) -> Iterator[Write]:
+    """Adds calls from these ports to two routers' logs, which each have a follower, and gives what is stored then."""
+    cluster, logs = start_cluster(1, rank=2), {it: tmp_path / f"{it}.log" for it in ("10.9.9.1", "10.9.9.2")}
+    written = 0
+
+    def add(*ports: range) -> tuple[int, int]:
+        nonlocal written
+        for (router, log), own in zip(logs.items(), ports, strict=True):
+            with log.open("a") as file:
+                row = {"tcp_flags": "...AP.SF", "in_packets": 9, "ip4_router": router}
+                file.writelines(nfdump((A, it, B, 443), T + it % 10000 // 100, **row) + "\n" for it in own)
+            written += len(own)
+        eventually("the rows", lambda: sum(stored(cluster)) >= written)
+        return stored(cluster)
+
     with ExitStack() as followers:
         for router, log in logs.items():
             log.touch()
-            followers.enter_context(
-                running(tmp_path / router, TIDECP, "ingest", "--url", cluster.urls[0], "--follow", log)
-            )
-        for turn in range(2):
-            for number, (router, log) in enumerate(logs.items()):
-                ports = [100 + 2 * turn + number] + [443] * turn
-                with log.open("a") as file:
-                    file.writelines(
-                        nfdump((A, 50000, B, it), tcp_flags="......S.", ip4_router=router) + "\n" for it in ports
-                    )
-                cells += [(A, B, it) for it in ports if (A, B, it) not in cells]
-                await_cells(cluster, cells)
+            command = TIDECP, "ingest", "--url", cluster.urls[0], "--follow", log
+            followers.enter_context(running(tmp_path / router, *command))
+        add(range(30000, 30001), range(20000, 20001))
+        yield add
+
+
+def test_a_flow_counts_once_though_each_routers_log_has_its_own_follower(write: Write) -> None:
+    assert write(range(40000, 40001), range(0)) == (3, 0)
+    assert write(range(0), range(40000, 40002)) == (4, 1)
+
+
+def test_a_follower_whose_router_repeats_anothers_flows_stores_them_as_unsure(write: Write) -> None:
+    assert write(range(40000, 42000), range(0)) == (2002, 0)
+    assert write(range(0), range(40000, 42000)) == (2002, 2000)
+    assert write(range(0), range(42000, 44000)) == (2002, 4000)
+    assert write(range(42000, 44000), range(0)) == (4002, 4000)
+
+
+def test_followers_that_get_the_same_flows_at_once_count_none_twice(write: Write) -> None:
+    for end in range(40500, 43000, 500):
+        count, _ = write(*[range(end - 500, end)] * 2)
+        assert count <= 2 + end - 40000
+
+
+def test_followers_of_routers_that_share_few_flows_stay_sure(write: Write) -> None:
+    assert write(range(40000, 40003), range(0)) == (5, 0)
+    assert write(range(0), range(40000, 40003)) == (5, 3)
+    assert write(range(40003, 42000), range(50003, 52000)) == (5 + 2 * 1997, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="busy followers see only a sample of each other's flows")
+def test_busy_followers_count_their_first_shared_flow_once(write: Write) -> None:
+    write(range(40000, 42000), range(50000, 52000))
+    write(range(42000, 42001), range(0))
+    assert write(range(0), range(42000, 42001))[0] == 4003

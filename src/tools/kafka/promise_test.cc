@@ -414,15 +414,14 @@ TEST_P(PromiseTest, RunsThatFindNoRosterKeepTheBounds) {
   expect_bounds();
 }
 
-// What parallel runs may meet, in a fixed order: a log finds only the roster of an earlier one, which
-// had found none itself.
+// What parallel runs may meet, in a fixed order: a log finds only the roster of an earlier one,
+// which had found none itself.
 TEST_P(PromiseTest, RunsThatFindOnlyAnOlderRosterKeepTheBounds) {
   for (const size_t apart : {2, 3}) {
     for (size_t turn = 0; turn < 2 * apart; ++turn) {
       cluster_.clear();
-      const size_t first = turn;
       std::vector<bool> is_sent(logs_.size());
-      for (size_t at = first, sent = 0; sent < logs_.size(); ++at) {
+      for (size_t at = turn, sent = 0; sent < logs_.size(); ++at) {
         const size_t log = at % logs_.size();
         if (is_sent[log]) continue;
         cluster_.forget_rosters();

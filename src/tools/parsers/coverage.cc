@@ -328,7 +328,8 @@ Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t st
   // A device that often pauses while its log goes on has such pauses. But a few late records of
   // others may take a log across a gap in small steps.
   const uint64_t rows = rows_ - std::max(log_.first_row, clock.tracks[clock.current].last_row);
-  const bool is_alone = ahead < std::min(step / 2, kWindow) && (rows > kSteadyRecords || !has_late_records_);
+  const bool is_alone =
+      ahead < std::min(step / 2, kWindow) && (rows > kSteadyRecords || !has_late_records_);
   const int64_t habit = is_alone ? std::min(step, std::exchange(clock.last_silence, step)) : 0;
   clock.pace = {.longest_step = std::max(clock.pace.longest_step, habit)};
   // A device of an older series may show a gap that the log's others never had.

@@ -3,6 +3,7 @@
 #include "tools/ingest/send/atlas.h"
 #include "tools/ingest/send/outbox.h"
 #include "tools/ingest/send/report.h"
+#include "tools/ingest/series/followers.h"
 #include "tools/ingest/series/old_shelf.h"
 #include "tools/ingest/series/series.h"
 #include "tools/ingest/series/turns.h"
@@ -19,6 +20,7 @@ struct Run {
         neighbours(plan.options),
         roster(destination, plan),
         turns(destination, plan, report),
+        followers(destination, plan, report),
         old_shelf(destination, plan),
         forerunners(catalog, neighbours, roster, plan),
         series(plan, neighbours, forerunners),
@@ -31,6 +33,7 @@ struct Run {
   Neighbours neighbours;
   Roster roster;
   Turns turns;
+  Followers followers;
   OldShelf old_shelf;
   Forerunners forerunners;
   Series series;

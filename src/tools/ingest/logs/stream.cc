@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "flows/batch.h"
+#include "flows/unsure.h"
 #include "tools/ingest/logs/pieces.h"
 
 namespace tidecp::ingest {
@@ -78,6 +79,7 @@ void Stream::advance(Scanner::End end, absl::FunctionRef<bool()> go_on) try {
       // The next file of a series need not wait for this one's look-ups.
       while (has_more && is_small && scanner_.window().size() < kSmallBytes / 16)
         has_more = scanner_.read(end);
+      compare_starts();
       if (!had_ended) take_stock(!has_more);
       if (scanner_.has_ended()) leave_memory();
       for (const std::string& fault : scanner_.reader().take_faults()) listener_.fail(fault);
@@ -161,6 +163,24 @@ void Stream::resume_memory() {
   }
 }
 
+// Only the entry changes, so the log's digest does not depend on other followers.
+void Stream::compare_starts() {
+  parsers::Connections& connections = scanner_.reader().connections();
+  const Series::Starts starts = connections.take_starts();
+  std::ranges::copy(run_.followers.doubt(starts, connections.span().first_record().device,
+                                         scanner_.reader().header()),
+                    std::back_inserter(copies_));
+  untold_starts_.insert(untold_starts_.end(), starts.begin(), starts.end());
+  while (untold_starts_.size() > parsers::Connections::kMaxStarts) untold_starts_.pop_front();
+  const std::span<Record> window = scanner_.window();
+  for (; !copies_.empty() && copies_.front() < scanner_.position() + window.size();
+       copies_.pop_front()) {
+    if (copies_.front() < scanner_.position()) continue;
+    std::optional<parsers::Flow>& flow = window[copies_.front() - scanner_.position()].flow;
+    if (flow) flow->cell[flows::kPort] = flows::unsure_port(flow->cell[flows::kPort]);
+  }
+}
+
 void Stream::tell_stored_starts() {
   const auto end =
       std::ranges::lower_bound(unstored_starts_, scanner_.position(), {}, &parsers::Start::record);
@@ -173,7 +193,7 @@ void Stream::leave_memory() {
   memory_.past = scanner_.reader().past();
   if (file_ == nullptr || !memory_.past) return;
   for (const Record& record : scanner_.window()) remember(record);
-  const Series::Starts starts = scanner_.reader().connections().take_starts();
+  const Series::Starts starts = std::exchange(untold_starts_, {});
   run_.series.tell(*file_, starts, Series::Whom::kLater);
   unstored_starts_.insert(unstored_starts_.end(), starts.begin(), starts.end());
   run_.series.leave(*file_, memory_, scanner_.has_ended());

@@ -70,6 +70,7 @@ class Stream {
   void tell_extent();
   void resume_memory();
   void leave_memory();
+  void compare_starts();
   void tell_stored_starts();
   void remember(const Record& record);
   void send_all();
@@ -81,7 +82,10 @@ class Stream {
   std::string header_;
   Memory memory_;
   absl::flat_hash_set<uint32_t> own_marks_;  // Those that it has added to `memory_`.
+  Series::Starts untold_starts_;
   Series::Starts unstored_starts_;
+  std::deque<uint64_t>
+      copies_;  // The records that another follower may count, until they are marked.
   Input input_;
   Scanner scanner_;
   OldLogs old_logs_;

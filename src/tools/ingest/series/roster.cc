@@ -66,14 +66,6 @@ constexpr size_t kPageBytes = 768;  // The cluster takes 1,024 characters.
 constexpr size_t kHeadBytes = 540;
 constexpr size_t kMaxFlights = 128;
 
-Bytes decoded(const Slot& slot) {
-  Bytes bytes;
-  if (!absl::WebSafeBase64Unescape(slot.cursor, &bytes)) {
-    throw Error(Code::kCorrupt, "another program has stored a cursor under this sensor's name");
-  }
-  return bytes;
-}
-
 size_t number_of(const Slot& slot) {
   return std::strtoull(&slot.producer[slot.producer.rfind('~') + 1], nullptr, 10);
 }
@@ -125,16 +117,27 @@ void put(Destination& destination, const Slot& slot, BytesView bytes, const Exte
 
 }  // namespace
 
+std::string feed_prefix(const Plan& plan, std::string_view header, std::string_view kind) {
+  const uint64_t feed = checksum(plan.site, reading_of(plan.flags, header));
+  return fmt::format("{}~{:014x}{}~", plan.sensor, feed >> 8, kind);
+}
+
+Bytes bytes_of(const Slot& slot) {
+  Bytes bytes;
+  if (!absl::WebSafeBase64Unescape(slot.cursor, &bytes)) {
+    throw Error(Code::kCorrupt, "another program has stored a cursor under this sensor's name");
+  }
+  return bytes;
+}
+
 std::string Roster::prefix_of(std::string_view header, std::optional<size_t> place) const {
-  const uint64_t feed = checksum(plan_.site, reading_of(plan_.flags, header));
-  return fmt::format("{}~{:014x}{}~", plan_.sensor, feed >> 8,
-                     place ? fmt::format("-{}", *place) : "");
+  return feed_prefix(plan_, header, place ? fmt::format("-{}", *place) : "");
 }
 
 Roster::Heads Roster::list_heads(std::string_view header) {
   Heads heads{destination_.cursors(prefix_of(header, {}))};
   for (const Slot& slot : heads.slots.slots) {
-    const Bytes bytes = decoded(slot);
+    const Bytes bytes = bytes_of(slot);
     wire::Reader reader(bytes);
     reader.format("a roster of open connections", kFormat, kFormat);
     heads.by_place[number_of(slot)] = reader.get<Head>();
@@ -149,7 +152,7 @@ std::optional<Handover> Roster::read(const Head& head, size_t place, std::string
     const Slots found = destination_.cursors(prefix);
     const Pages pages(prefix, found);
     for (size_t page = 0; page < std::min<size_t>(head.pages, found.slots.size()); ++page) {
-      bytes += decoded(pages[page]);
+      bytes += bytes_of(pages[page]);
     }
   }
   if (head.checksum_of(bytes) != head.checksum) return {};

@@ -5,6 +5,12 @@
 
 namespace tidecp::ingest {
 
+// Begins the producers of one kind of cursors with no rows, for the logs with that header.
+std::string feed_prefix(const Plan& plan, std::string_view header, std::string_view kind);
+
+// What such a cursor holds. Throws kCorrupt.
+Bytes bytes_of(const Slot& slot);
+
 // Keeps in the cluster what the last logs of each feed have handed over, for a later log that is
 // sent without them. A roster is a few cursors with no rows: a head, and pages for what does not
 // fit there. Later ones take the place of earlier ones. One that is lost, torn or overwritten only

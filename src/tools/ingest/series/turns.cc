@@ -6,12 +6,13 @@
 #include <thread>
 
 #include "base/bytes.h"
-#include "tools/ingest/send/cursor.h"
+#include "tools/ingest/series/roster.h"
 
 namespace tidecp::ingest {
 namespace {
 
 constexpr uint32_t kFormat = 1;
+constexpr std::string_view kSuffix = "-turn";
 constexpr uint64_t kPlaces = 128;
 constexpr size_t kListedStarts = 56;  // The cluster takes 1,024 characters.
 constexpr int kAttempts = 16;
@@ -50,13 +51,7 @@ struct Turns::Turn {
   int64_t began = 0;        // By its run's clock.
   std::vector<Flow> flows;  // None once it has ended.
 
-  static Turn of(const Slot& slot) {
-    Bytes bytes;
-    if (!absl::WebSafeBase64Unescape(slot.cursor, &bytes)) {
-      throw Error(Code::kCorrupt, "another program has stored a cursor under this sensor's name");
-    }
-    return wire::decode_message<Turn>(bytes);
-  }
+  static Turn of(const Slot& slot) { return wire::decode_message<Turn>(bytes_of(slot)); }
 
   bool holds_up(Starts starts) const {
     return wall_seconds() < began + kLongestTurn / 1s &&
@@ -74,13 +69,8 @@ struct Turns::Ring {
   std::map<uint64_t, Turn> turns;  // By number.
 };
 
-std::string Turns::prefix_of(std::string_view header) const {
-  return fmt::format("{}~{:014x}-turn~", plan_.sensor,
-                     checksum(plan_.site, reading_of(plan_.flags, header)) >> 8);
-}
-
 Turns::Ring Turns::list(std::string_view header) {
-  Ring ring{destination_.cursors(prefix_of(header))};
+  Ring ring{destination_.cursors(feed_prefix(plan_, header, kSuffix))};
   for (const Slot& slot : ring.found.slots) {
     const Turn turn = Turn::of(slot);
     ring.turns[turn.number] = turn;
@@ -113,7 +103,7 @@ std::optional<uint64_t> Turns::take(uint32_t name, Starts starts, std::string_vi
              .began = wall_seconds()};
     std::ranges::transform(starts | std::views::take(kListedStarts), std::back_inserter(own.flows),
                            Turn::Flow::of);
-    Slot slot{fmt::format("{}{}", prefix_of(header), own.number % kPlaces), "",
+    Slot slot{fmt::format("{}{}", feed_prefix(plan_, header, kSuffix), own.number % kPlaces), "",
               ring.found.first_seq};
     const auto taken = std::ranges::find(ring.found.slots, slot.producer, &Slot::producer);
     try {

@@ -33,7 +33,6 @@ class Turns {
   struct Turn;
   struct Ring;
 
-  std::string prefix_of(std::string_view header) const;
   Ring list(std::string_view header);
   std::optional<uint64_t> take(uint32_t name, Starts starts, std::string_view header, Ring& ring);
   Slot put(const Slot& slot, const Turn& turn);
