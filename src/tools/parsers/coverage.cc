@@ -232,6 +232,7 @@ Coverage::Track& Coverage::track_of(Clock& clock, const Sighting& record) {
       (above == 0 || is_in_use(tracks[above]))) {
     // The record has waited in its exporter. A stray one does not stay in use by that.
     if (tracks[above].last > tracks[above].first) tracks[above].last_row = rows_;
+    clock.pace.add(0);
     return tracks[above];
   }
   if (above == 0) return begin_track(clock, end, end);
@@ -281,7 +282,8 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
     step -= std::exchange(ahead, 0);
   }
   // A record that has waited may lie in the middle of a gap, and so part it into two leaps.
-  const bool is_leap = ahead > kMaxAnswerTime && log_.pace.is_steady();
+  const bool is_own_leap = ahead > kMaxAnswerTime && may_catch_up(clock, ahead);
+  const bool is_leap = ahead > kMaxAnswerTime && !is_own_leap && (has_late_records_ || log_.pace.is_steady());
   const bool is_second =
       is_leap && has_late_records_ && rows_ - log_.last_leap_row <= kSteadyRecords;
   const int64_t leap = ahead + (is_second ? log_.last_leap : 0);
@@ -292,7 +294,7 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
       track.is_at_seam && !log_.goes_on ? ahead > track.seam
       : log_.pace.is_steady()
           ? log_.pace.is_silence(leap) && !follows_gap
-          : track.seam > 0 && ahead > kWindow + track.seam + 2 * log_.pace.longest_step;
+          : track.seam > 0 && leap > kWindow + track.seam + 2 * log_.pace.longest_step;
   // Records that have waited do not move its time on, but show that it is heard.
   const int64_t unheard = std::min(step, std::max<int64_t>(ahead, 0) + elapsed_ - clock.heard_at);
   const bool is_silence =
@@ -306,12 +308,14 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   // One long step may be a gap that was too short to show, so it takes two to make a habit.
   const int64_t habit =
       std::max(log_.pace.longest_step, is_leap ? std::min(ahead, log_.last_leap) : ahead);
-  log_.pace.add(ahead);
+  if (!is_own_leap) {
+ log_.pace.add(ahead);
   log_.pace.longest_step = habit;
+}
   if (is_leap) std::tie(log_.last_leap, log_.last_leap_row) = std::pair(ahead, rows_);
   // Too little is known to call it a gap, but the records may come back from there.
   if (ahead > kMaxReportGap) return begin_track(clock, end, track.since);
-  if (ahead > 0 && index == clock.current) elapsed_ += ahead;
+  if (ahead > 0 && index == clock.current && !is_own_leap) elapsed_ += ahead;
   if (step > 0 && std::exchange(track.is_at_seam, false) && !std::exchange(log_.goes_on, true)) {
     log_.whole_since = std::min(log_.whole_since, elapsed_ - (end - track.since));
   }
@@ -323,8 +327,15 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   return track;
 }
 
+// An idle device may only have its first prompt record. A busy one will show it if there was a gap.
+bool Coverage::may_catch_up(const Clock& clock, int64_t ahead) const {
+  const auto is_busy = [](const Clock& it) { return it.is_in_log && it.pace.is_steady(); };
+  return !clock.pace.is_steady() && has_late_records_ && ahead <= kFlowAfterlife &&
+         std::ranges::any_of(std::views::values(clocks_), is_busy);
+}
+
 Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t step, int64_t ahead) {
-  const bool was_idle = !clock.pace.is_steady();
+  const bool is_own_leap = may_catch_up(clock, ahead);
   // A device that often pauses while its log goes on has such pauses. But a few late records of
   // others may take a log across a gap in small steps.
   const uint64_t rows = rows_ - std::max(log_.first_row, clock.tracks[clock.current].last_row);
@@ -335,12 +346,7 @@ Coverage::Track& Coverage::begin_after_gap(Clock& clock, int64_t end, int64_t st
   // A device of an older series may show a gap that the log's others never had.
   const bool is_stale =
       clock.tracks[clock.current].is_at_seam && log_.goes_on && elapsed_in_log() > kWindow;
-  // An idle device may have its first prompt record. A busy one will show it if there was a gap.
-  const bool may_catch_up = was_idle && has_late_records_ && ahead <= kFlowAfterlife &&
-                            std::ranges::any_of(std::views::values(clocks_), [](const Clock& it) {
-                              return it.is_in_log && it.pace.is_steady();
-                            });
-  if (!is_alone && !is_stale && !may_catch_up) {
+  if (!is_alone && !is_stale && !is_own_leap) {
     for (Clock& other : std::views::values(clocks_)) {
       if (&other != &clock && lies_before_gap(other)) cross_gap(other);
     }

@@ -186,6 +186,7 @@ class Coverage {
   Track& go_on(Clock& clock, size_t index, int64_t end);
   Track& begin_track(Clock& clock, int64_t end, int64_t since) const;
   Track& begin_after_gap(Clock& clock, int64_t end, int64_t step, int64_t ahead);
+  bool may_catch_up(const Clock& clock, int64_t ahead) const;
   bool lies_before_gap(const Clock& clock) const;
   void cross_gap(Clock& clock) const;
   void catch_up(Clock& clock) const;
