@@ -40,7 +40,9 @@ CI draws 12 untidy feeds. Of 120, each by 15 routes, 9 of the 1,800 runs failed 
 - Last ACKs in a log of a few dozen rows that is sent alone. They equal a small ACK scan.
 - Copies that a run ends between, before the feed has shown its longest lag. Under tiny caps, a few such copies were not traced.
 
-- A missing log that is as long as a router's idle timeout. That router's late records then go on from the log before with no pause, and the few that come before its next prompt one are trusted. Parallel runs on one feed of 80 routers met this in one of ten tries, mostly for last ACKs. Those are now unsure at the start of [a log that goes on to leap ahead](bugs/ack_sweep_is_unsure_in_a_complete_feed.md), but a long record with no flags may still count again. So the untidy feeds skip the route that depends on threads, and have one with no rosters at all.
+- A missing log that is as long as a router's idle timeout, whose late records then go on from the log before with no pause.
+
+[Most of these have since been mended](late-records.md).
 
 Among 200, three folders had more unsure rows than the test allows. Files of two minutes with lags of five can be put in the wrong order.
 

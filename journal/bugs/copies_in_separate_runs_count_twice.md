@@ -23,11 +23,11 @@ This page once argued that such runs cannot be told from those of two networks, 
 | The later run goes on at once, and doubts the shared interfaces | It has no list to match exactly, so small logs would lose their exact counts |
 | The same for followers | They never end. Doubt for ever would hide attacks that only the second router sees |
 
-It costs a run on rows that name their router one listing and two batches with no rows. That is dearer than was guessed, since each waits for its admission. Small logs that were piped one after the other into one busy node took 1.9 to 3.5 s each, against 0.3 s with 0.8.0, in seven runs of each. Most of it is the wait of the first two batches. A run that is killed holds up those with its flows for five minutes.
+It costs a run on rows that name their router one listing and two batches with no rows. That is dearer than was guessed, since each waits for its admission. Small logs that were piped one after the other into one busy node took 1.9 to 3.5 s each, against 0.3 s with 0.8.0, in seven runs of each. That turned out to be [a bug of the node](empty_batches_wait_for_a_round.md). A run that is killed holds up those with its flows for five minutes.
 
 **Limits:** both count where the second run cannot see the first.
 
-- Separate followers, a run of over five minutes, and logs whose first rows share no flow. This also holds for the seams of one feed of two routers whose logs are sent side by side.
+- [Separate followers](../separate-followers.md) at first, a run of over five minutes, and logs whose first rows share no flow. This also holds for the seams of one feed of two routers whose logs are sent side by side.
 - A log that shares none of the other run's first 4,096 flows, or whose header differs, or that comes once the other's roster is overwritten. Its input equals that of a router in another network.
 
 **Test:** `tests/ingest/test_separate_runs.py`, and `RoutersCopiesCountOnceIfTheirRunsGoSideBySide`.

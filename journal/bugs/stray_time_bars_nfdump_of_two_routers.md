@@ -13,3 +13,5 @@ A last router with under eight rows had too few for a landmark. The trail now ke
 **Still open:** That did not help such a router above another (`AFeedAboveAnotherMayHaveFewRowsAtFirst`). The first router's growth changes the opening by which the log is known. And after a middle one, the time may not fall at all.
 
 **Test:** `AStrayTimeDoesNotHideWhereTheNextFeedBegins` in `src/tools/ingest/pieces_test.cc`.
+
+**Why it stays a refusal:** the grown output is the sent log with rows put in below its third, which is just what an edited copy is. The cursor has no mark of where the first router ended, as its opening spans both. So no later row can be proven, and a refusal neither loses nor repeats one. A new mark in the cursor would help only logs that are sent from now on, and was not built.

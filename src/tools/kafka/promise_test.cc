@@ -470,19 +470,23 @@ TEST_P(PromiseTest, APipeOfLogsInAnyOrderKeepsTheBounds) {
   expect_bounds();
 }
 
-// Known issue: among routers with unlike clocks and timeouts, a short missing log may stay hidden.
+// Known issue: among routers with unlike clocks and timeouts, a gap may seem earlier than it was,
+// or stay hidden.
 class OpenPromiseTest : public PromiseTest {};
 
-TEST_P(OpenPromiseTest, AShortGapShowsAmongUnlikeRouters) {
-  std::ranges::shuffle(logs_, random_);
-  send_each_alone();
+TEST_P(OpenPromiseTest, AGapShowsAmongUnlikeRouters) {
+  for (const Log& log : logs_) {
+    send_alone(log);
+    cluster_.forget_rosters();
+  }
   const auto counts_again = [](const auto& it) {
     return it.second.count > it.second.connections + it.second.copies;
   };
-  EXPECT_TRUE(std::ranges::any_of(figures(), counts_again)) << "it is expected to fail, and has passed";
+  EXPECT_TRUE(std::ranges::any_of(figures(), counts_again))
+      << "it is expected to fail, and has passed";
 }
 
-INSTANTIATE_TEST_SUITE_P(Known, OpenPromiseTest, testing::Values(kFirstUntidySeed + 264));
+INSTANTIATE_TEST_SUITE_P(Known, OpenPromiseTest, testing::Values(kFirstUntidySeed + 228));
 
 unsigned seeds() {
   const char* const named = std::getenv("TIDECP_SEEDS");

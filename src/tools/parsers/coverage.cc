@@ -283,7 +283,8 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   }
   // A record that has waited may lie in the middle of a gap, and so part it into two leaps.
   const bool is_own_leap = ahead > kMaxAnswerTime && may_catch_up(clock, ahead);
-  const bool is_leap = ahead > kMaxAnswerTime && !is_own_leap && (has_late_records_ || log_.pace.is_steady());
+  const bool is_leap =
+      ahead > kMaxAnswerTime && !is_own_leap && (has_late_records_ || log_.pace.is_steady());
   const bool is_second =
       is_leap && has_late_records_ && rows_ - log_.last_leap_row <= kSteadyRecords;
   const int64_t leap = ahead + (is_second ? log_.last_leap : 0);
@@ -309,9 +310,9 @@ Coverage::Track& Coverage::go_on(Clock& clock, size_t index, int64_t end) {
   const int64_t habit =
       std::max(log_.pace.longest_step, is_leap ? std::min(ahead, log_.last_leap) : ahead);
   if (!is_own_leap) {
- log_.pace.add(ahead);
-  log_.pace.longest_step = habit;
-}
+    log_.pace.add(ahead);
+    log_.pace.longest_step = habit;
+  }
   if (is_leap) std::tie(log_.last_leap, log_.last_leap_row) = std::pair(ahead, rows_);
   // Too little is known to call it a gap, but the records may come back from there.
   if (ahead > kMaxReportGap) return begin_track(clock, end, track.since);
