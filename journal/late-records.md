@@ -11,7 +11,7 @@ Nearly all had one cause. A record that has waited 300 s in its router says noth
 | How it showed | Change |
 |---|---|
 | A late record just above the first prompt one after a gap was trusted | A first record that rests on the coverage waits for 32 rows, and is unsure if a gap shows among them |
-| A log began with late records and then leapt, which passed for a quiet start | A leap in a busy log's first rows shows late records too |
+| A log began with late records and then leapt, which passed for a quiet start | A leap of up to 330 s in a busy log's first rows shows late records too |
 | A late record in the middle of a gap parted it into leaps of 70 and 45 s | Leaps within 32 rows add up |
 | A gap that was too short to show became the log's longest step, which hid the next | It takes two leaps to make a habit, and an idle router's leap beside a busy one makes none |
 | Idle routers took a log across a gap in small steps, so the busy one seemed to have paused alone | A pause is a router's own only if the log had 32 rows meanwhile |

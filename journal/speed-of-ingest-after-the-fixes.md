@@ -6,7 +6,15 @@ They were the worst gap, and [the node was at fault](bugs/empty_batches_wait_for
 
 ## Large logs
 
-RESULTS
+`ingest_formats --rows 2000000`, three alternate runs each on four cores of a very busy machine, in nanoseconds of processor time a row. The gaps are about as large as the noise, and wall times said nothing.
+
+| | 0.8.0 | After the fixes | Now |
+|---|---|---|---|
+| Zeek's table | 612 to 649 | 626 to 677 | 615 to 657 |
+| nfdump, one router | 1,347 to 1,424 | 1,498 to 1,592 | 1,345 to 1,531 |
+| nfdump, 20 routers | 1,449 to 1,568 | 1,440 to 1,573 | 1,400 to 1,617 |
+
+Routers' logs take 190 to 212 MiB, where 0.8.0 took 186 to 197. Before the change below, on a quieter machine, 0.8.0 was 9 to 14% faster on those, and 0 to 16% on Zeek's table and JSON. Gzipped logs were within 6%.
 
 One thread judges the rows in order, and bounds a router's log. A seventh of its time went to one instruction, which waited for a new connection's slot in a table of 50 MB. The prefetch reaches only the first slot of a group.
 

@@ -92,10 +92,11 @@ bool Span::has_late_records() const {
   // A leap in a busy log shows that its very first ones had.
   const int64_t leap = kMaxAnswerTime + 16 * std::abs(last_end() - this->first()) /
                                             static_cast<int64_t>(std::max<uint64_t>(records_, 1));
-  return std::ranges::adjacent_find(first, [&](const Times& it, const Times& next) {
-           return next.end + kMaxAnswerTime < it.end ||
-                  (next.end > it.end + leap && records_ > kSample);
-         }) != first.end();
+  const auto shows_it = [&](const Times& it, const Times& next) {
+    const int64_t step = next.end - it.end;
+    return step < -kMaxAnswerTime || (step > leap && step <= kFlowAfterlife && records_ > kSample);
+  };
+  return std::ranges::adjacent_find(first, shows_it) != first.end();
 }
 
 int64_t Span::surely_reached() const {
