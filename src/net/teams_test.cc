@@ -205,7 +205,8 @@ TEST(Teams, HubsPassOnSmallExchangesInFewMessagesAndLeaveLargeOnesToTheLattice) 
     });
     cluster.world.run_for(1s);
     ASSERT_TRUE(std::ranges::all_of(outcomes, succeeded));
-    if (part_bytes == 10) EXPECT_LE(cluster.world.fabric().sent_messages(), 3 * 100);
+    // 88 members send one and get one, and 12 hubs send each other one. The lattice takes 1,800.
+    if (part_bytes == 10) EXPECT_EQ(cluster.world.fabric().sent_messages(), 2 * 88 + 12 * 11);
     for (const NodeId node : cluster.members)
       EXPECT_LT(cluster.world.machine(node).network().sent_bytes(Lane::kRound), 1'000'000);
   }
