@@ -95,3 +95,7 @@ Hubs do nothing there, so we looked for other fixed costs. This is one profile o
 | Packing and unpacking rows for others, in any job | 200 | Growing the messages, 30 |
 
 No change that we could see there would gain 1% of the whole, so none was made. Background work was over half.
+
+## Slight loss on nine nodes
+
+`Links.SlightLossEverywhereBlamesNobody` loses 2% of all packets, and allows a wait of 15 s. In 40 episodes the worst wait was 8 to 17 s, with a median of 11, and two passed the limit. We traced one. Nothing failed in it. A direct exchange has 72 messages, so three hops in four wait 200 ms for TCP to resend one. Its version needed rounds, two checks that failed, and the ends of two refreshes, which each took 0.4 to 2.8 s. Only fewer hops in a tiny tensor's refreshes would shorten that.
