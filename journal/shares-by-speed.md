@@ -72,7 +72,22 @@ An earlier build, without the power of 1.2 below, gave the slow node 0.51 to 0.5
 
 - **Equal machines.** 3, 9 and 16 processes that shared four busy cores loaded 40M entries, and no weight changed. Stored cells were even to 1.03, 1.04 and 1.07.
 - **A late change.** One of four nodes fell to a quarter of its speed in mid-load, with bins sealed. Its share was 0.43 about 10 s later, and three moves of 1.5 s followed. The audit passed.
-- **Not measured:** more than 16 nodes, and a move of sealed cells at the full size. The 250 ns are those of [one tile on one thread](arriving-balance.md).
+
+### On 48 machines
+
+These are the first 20 minutes of one load towards the full size, with bdda2ca3. There was no run of that build with even shares.
+
+| | 0.8.0, on other machines | By speed |
+|---|---|---|
+| Own work in a large refresh: the busiest node and the median one, s | 95 and 30 | 78 and 57 |
+| The busiest over the median | 3.2 | **1.4** |
+| Nodes left out | | None |
+
+The refreshes differ in their search and their size, so only the ratios compare. The first weights came within half a minute, and ran from 0.44 to 1.42. Three minutes later they ran from 0.19 to 1.5. In the 100 s after that, apply took each node between 11 and 26 s.
+
+- **The weights changed seven times,** five of them before the first bin was sealed. The machines did change: one went from 1.22 to 0.42.
+- **The two late changes were dear.** Hand-overs held up the rounds for about 55 s after them, twice for 13 s of one node's work, which we did not trace. No bin was sealed again up to then. We do not know whether those two paid.
+- **The slowest nodes got too little.** The five with weights under 0.45 worked 31 to 54 s in that refresh, and those at 1.5 worked 65 to 77. In a load their apply competes with deliveries, which do not shrink with a share. So the power of 1.2 may be too much there.
 
 ## The root
 
@@ -83,5 +98,6 @@ A slow root now gets fewer cells like any other node. What is left is its part o
 
 - **Weights remove only the lasting differences.** On the 12 machines the slowest was 1.5 times the median over a whole load, but the slowest of each round was 1.9 times. Long passes average that out, and rounds do not.
 - **A feed's rounds are small, and use few threads.** Machines that differ only in their number of cores are told apart in a load, and over some hours of a feed their shares may become even again. Timing a refresh's passes would mend that.
+- **A change moves every node to its best weight,** though one or two called for it. Leaving the others alone would make a late change cheaper. That was not built.
 - **Fixed costs stay.** A slow node still codes, stores and relays as much as any other.
 - **A cluster at protocol 8 has even shares,** and no shedding.
