@@ -235,8 +235,14 @@ TEST_F(Restarts, ANodeThatIsBrieflySlowStaysAtWork) {
   const ledger::AttemptNumber attempt = state().work.attempt;
   const NodeId slow = (cluster().leader().value() + 1) % 5;
   const size_t tiles = state().tiles_of(slow);
+  const auto versions_in = [&](Duration time) {
+    const Version before = state().latest_version();
+    world().run_for(time);
+    return state().latest_version() - before;
+  };
+  const Version in_health = versions_in(12s);
   cluster().machine(slow).set_slowness(300);
-  world().run_for(12s);
+  EXPECT_LT(2 * versions_in(12s), in_health);
   cluster().machine(slow).set_slowness(1);
   world().run_for(15s);
   EXPECT_EQ(state().work.attempt, attempt);
