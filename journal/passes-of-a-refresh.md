@@ -38,7 +38,6 @@ Three members never showed it. With 16, on 44M cells, 5,069 of 7,101 destination
 | A destination is a peer of the sources only with 1e-11 of the tensor's energy | Nothing under 100M cells. On the 12 machines 1.6M destinations moved and no source did, yet the sources' sums, which fetch those rows, were a fifth of the processor. Not measured there since |
 | The sweep's `Layout` also judges the rows | A `Layout` |
 | A solve of the hosts looks each row up once | Flushes of `many-campaigns` took 2.8 us an entry for 3.6, at 20M cells |
-| After a pass over the sources, only the cells of those that moved much are read, to see whether the destinations must follow | The last two passes of five in a first refresh of 281M cells |
 
 | Three members, 74M to 85M cells | Passes before | Now | ns a cell before | Now | MB sent before | Now |
 |---|---|---|---|---|---|---|
@@ -63,10 +62,22 @@ In `bench --nodes 3 --window 80M --timed-hours 3 --rate 500k`, refreshes were th
 
 - **Leaving out K8's passes, with only a sample of the sources after the sweep.** `many-campaigns` fell to 97.7% of its destinations, from 99.1%. The old solve had found servers lagging after each sweep, merely because the sweep lacked the faint sources. That accident was what made such a stream suspect in time.
   The sample now asks the same on purpose: would a destination lag without the sources that nobody reads? It says so of up to 8% of that stream's, and of none on the standard stream at 5M or 85M cells, or on `classic`. A bound of 0.001 for such sources missed it in 4 samples of 13.
-- **Skipping the destinations whenever the large steps alone move none by 6%.** That gave 98.5% on one seed. The bar is now 3%, since the small steps may add as much, and a stream that leaks skips nothing.
+- **Reading only the cells of the sources that had moved by 3%, to see whether the destinations must follow** (d41c32aa). It saved the last two passes of five in a first refresh of 281M cells, but gave 98.5% on one seed, and we patched that with a lower bar.
+  The reasoning was wrong. A server may see only one small entry of its clients' rows, and that entry can double while the row hardly moves. It was taken out.
 - **Dropping slight entries in flushes too.** On six members it saved no byte that showed, so it was taken out.
 
 **Weighed and not built:** Skipping a light destination's cells where the source and the port share no large entry. By the profile that saves at most a third of one pass.
+
+## On 48 machines
+
+This is one run of bdda2ca3, during a load of the full-size stream. It still had the shortcut above.
+
+| Refresh | It took, s | The wide lift and its sweep | After the sweep |
+|---|---|---|---|
+| The first large one | 42 | 21 | 6. The sample found no lag, and no host was solved again |
+| The next | 119 | 72, for a gain of 0.23 allowances | 30. Of 2.1M sources 1.4% lagged, then 20% of 406,000 destinations, and then 1.3% of the sources again |
+
+So the target of 30 s is not met where a lift wins. We did not trace those destinations. They are about as many as the stream's servers, most of whose services have no component.
 
 ## What stands in the way
 

@@ -198,28 +198,31 @@ class Rows {
 
   // The destinations that would lag without the sources that nobody reads, of which the layout has
   // one in `apart`. Such hosts hold little but each other's entries, so their rows soon swing.
+  // It spoils the rows of both modes.
   Lag leaks(const Model& model, double apart) {
     own_[0].read_into(rows_, 0);
     PackedRows weak = packed(layout_, rows_, 0);
     weak.take_above(normal_of(model, 0).diagonal(), policy_.least_read * unit_of(model));
-    return moved_by(weak, policy_.lag / apart, model);
-  }
-
-  // The destinations that may lag by the steps that were accepted for the sources. It reads only
-  // the cells of those with large steps, since the others move no row by more than they move
-  // themselves.
-  Lag moved_by_steps(const Model& model) {
-    const PackedRows before = packed(layout_, rows_, 0);
-    read(model, 0);
-    Matrix steps = before.unpacked(rows_.core[0].get());
-    subtract(rows_.own[0], steps, steps);
-    const Small normal = normal_of(model, 0);
-    const std::vector<double> sizes = energies(rows_.own[0], normal);
-    const std::vector<double> moves = energies(steps, normal);
-    PackedRows large(layout_.keys(0).size(), steps.cols());
-    large.add(steps, rows_.core[0].get(),
-              [&](size_t i) { return moves[i] > policy_.near_lag * policy_.near_lag * sizes[i]; });
-    return moved_by(large, policy_.lag - policy_.near_lag, model);
+    make_core(weak, 0, rows_);
+    layout_.share(rows_, 0);
+    const double read = policy_.least_read * unit_of(model);
+    const double bar = std::pow(policy_.lag / apart, 2);
+    const OwnRows& own = own_[1];
+    const Small inverse = ridge_inverse(normal_of(model, 1), kRidge);
+    std::array<double, 2> counts{};
+    for (size_t i = 0; i < own.keys().size(); ++i) counts[0] += own.energy(i) >= read;
+    const double least = bar * read / std::pow(policy_.closer * context_.team.size(), 2);
+    sum(model, 1, least, std::nullopt, [&](Matrix& sums, const tensor::Subset* slab) {
+      const std::vector<double> moves = energies(sums, inverse);
+      const Indexes labels =
+          (slab != nullptr ? slab->labels() : LabelSet::all(own.keys().size())).indexes();
+      for (size_t i = 0; i < labels.size(); ++i) {
+        const double energy = own.energy(labels[i]);
+        counts[1] += energy >= read && moves[i] > bar * energy;
+      }
+    });
+    context_.team.sum(counts);
+    return {counts[0], counts[1]};
   }
 
  private:
@@ -244,31 +247,6 @@ class Rows {
     Matrix sums;
     layout_.mttkrp(rows_, mode, sums);
     visitor(sums, nullptr);
-  }
-
-  // The destinations that would move by a `share` of themselves if these rows were added to the
-  // sources'. It spoils the rows of both modes.
-  Lag moved_by(const PackedRows& sources, double share, const Model& model) {
-    make_core(sources, 0, rows_);
-    layout_.share(rows_, 0);
-    const double read = policy_.least_read * unit_of(model);
-    const double bar = share * share;
-    const OwnRows& own = own_[1];
-    const Small inverse = ridge_inverse(normal_of(model, 1), kRidge);
-    std::array<double, 2> counts{};
-    for (size_t i = 0; i < own.keys().size(); ++i) counts[0] += own.energy(i) >= read;
-    const double least = bar * read / std::pow(policy_.closer * context_.team.size(), 2);
-    sum(model, 1, least, std::nullopt, [&](Matrix& sums, const tensor::Subset* slab) {
-      const std::vector<double> moves = energies(sums, inverse);
-      const Indexes labels =
-          (slab != nullptr ? slab->labels() : LabelSet::all(own.keys().size())).indexes();
-      for (size_t i = 0; i < labels.size(); ++i) {
-        const double energy = std::pow(std::sqrt(own.energy(labels[i])) + std::sqrt(moves[i]), 2);
-        counts[1] += energy >= read && moves[i] > bar * energy;
-      }
-    });
-    context_.team.sum(counts);
-    return {counts[0], counts[1]};
   }
 
   const Context context_;
@@ -354,10 +332,6 @@ Model solve_hosts(Context context, Model model, const tensor::Cells& all) {
     model.upkeep.is_suspect |= (pass > 0 || !is_swept) && (was_suspect ? lag.near : lag.lagging) >
                                                               policy.most_lagging * lag.read;
     if (pass + 1 == policy.most_passes || (pass > 0 && !lag.is_common(context.settings))) break;
-    // The destinations had their rows before this pass.
-    if (mode == 0 && (pass > 0 || is_swept) && !model.upkeep.has_lagged &&
-        !rows.moved_by_steps(model).is_common(context.settings))
-      break;
     rows.share(model, mode);
   }
   model.upkeep.unsolved = 0;
