@@ -82,16 +82,17 @@ So the target of 30 s is not met where a lift wins. We did not trace those desti
 ## What stands in the way
 
 1. **A lift at full size.** It solves the hosts at up to 64 columns, and then all destinations: about 45 and 50 ns a cell. Under a third of the latter is arithmetic. The rest is decoding and sifting for each of three slabs, posting between threads, and fresh pages.
-2. **A lifted model's weak rows have not come to rest.** After a lift at that size 1.2 to 1.9% of the sources lag, so a solve of the hosts follows, with a `Layout` of its own. After a first refresh it takes three to five passes.
+2. **A lifted model's weak rows have not come to rest.** After a lift at that size 1.2 to 1.9% of the sources lag, so a solve of the hosts follows, with a `Layout` of its own. After a first refresh it takes five passes.
 3. **A month's files are small.** With 360 files of 100,000 cells a pass takes 17 to 30 ns a cell, since each file's labels are sifted and its rows copied anew. There the search is most of a refresh.
 4. **K8 is still open, and wider than we had said.** In the third hour of the standard stream, at 16M cells on one member, 3.7% of the destinations were off at one check, before these changes and after. No sample of sources sees that. Six members had none, but only because the floor had made them suspect, and their flushes cost six times as much.
-   The table has the worst checks of `test_hosts_rows_keep_up_with_a_stream`'s streams, for sources and destinations. Each miss is a swing between two flushes, which a check happens to meet. At 45M cells the old build met the same swing, but its looks called for two more refreshes just then. Solving all destinations in every flush changed no digit there.
+   The table has the worst checks of `test_hosts_rows_keep_up_with_a_stream`'s streams, for sources and destinations. Each miss is a swing between two flushes, which a check happens to meet. Seed 6101 gave 98.1% and 96.8% on two threads and an earlier commit, where no look happened to call for a refresh during its last swing. Solving all destinations in every flush changed no digit there.
 
 | Stream | Before | Now | Flushes, us an entry, before | Now |
 |---|---|---|---|---|
 | `many-campaigns` 7131 | 99.6%, 100% | 99.6%, 100% | 4.9 | 3.4 |
 | 40171 | 99.6%, 99.1% | 99.6%, 99.1% | 5.0 | 3.5 |
-| 6101, at six times the size | 99.4%, 98.7% | **98.1%, 96.8%** | 3.1 | 2.4 |
+| 6101, at six times the size | 99.4%, **98.7%** | 99.4%, **98.7%** | 3.1 | 2.1 |
+| 6102, a new seed of that size | 99.9%, **97.9%** | 99.9%, **97.9%** | 2.9 | 2.1 |
 | `classic` 78 | **98.98%**, 99.95% | **98.6%**, 99.95% | 0.6 | 1.2 |
 | `classic` 79 | **98.3%, 98.9%** | **95.5%, 98.9%** | 1.9 | 1.6 |
 

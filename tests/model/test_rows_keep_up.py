@@ -16,11 +16,11 @@ K8 = pytest.mark.xfail(reason="leaks swing between two flushes", raises=Assertio
 @pytest.mark.parametrize(
     ("scenario", "seed", "scale", "least_shares"),
     [
+        ("classic", 78, 1, {WITHIN_A_TENTH: 0.98}),
         pytest.param("classic", 78, 1, {WITHIN_A_TENTH: 0.99}, marks=K8),
         ("many-campaigns", 7131, 1, {WITHIN_A_TENTH: 0.99, OR_OF_THEIR_TRAFFIC: 0.9998}),
         ("many-campaigns", 40171, 1, {WITHIN_A_TENTH: 0.99, OR_OF_THEIR_TRAFFIC: 0.9998}),
-        ("many-campaigns", 6101, 6, {OR_OF_THEIR_TRAFFIC: 0.9998}),
-        pytest.param("many-campaigns", 6101, 6, {WITHIN_A_TENTH: 0.97}, marks=K8),
+        ("many-campaigns", 6101, 6, {WITHIN_A_TENTH: 0.97, OR_OF_THEIR_TRAFFIC: 0.9998}),
         pytest.param("many-campaigns", 6101, 6, {WITHIN_A_TENTH: 0.99}, marks=K8),
     ],
 )
