@@ -77,7 +77,7 @@ This is one run of bdda2ca3, during a load of the full-size stream. It still had
 | The first large one | 42 | 21 | 6. The sample found no lag, and no host was solved again |
 | The next | 119 | 72, for a gain of 0.23 allowances | 30. Of 2.1M sources 1.4% lagged, then 20% of 406,000 destinations, and then 1.3% of the sources again |
 
-So the target of 30 s is not met where a lift wins. We did not trace those destinations. They are about as many as the stream's servers, most of whose services have no component.
+The load's last refresh, at 31.9G cells, took 130 s. So the target of 30 s is not met where a lift wins. We did not trace those destinations. They are about as many as the stream's servers, most of whose services have no component.
 
 ## What stands in the way
 
