@@ -88,3 +88,40 @@ What could still be done:
 - Both deleted scenes of the 2% are ordinary tests at scale again, and `test_paging.py` is back.
 - The expected failure of a small batch waits up to 150 s for its bytes, and the test of many addresses checks the sign-in's status.
 - The manual says to back up an original before emptying its folders.
+
+## A second review, of the work on speed
+
+A model that wrote none of the changes read every test that was changed, moved or deleted from b3043d74 to 4e1bff04. It ran only the Argus case below.
+
+### Looser, and the design does not force it
+
+| Test | What is lost | What would mend it |
+|---|---|---|
+| `test_hosts_rows_keep_up_with_a_stream` | Two cases became expected failures, so they have no floor. `many-campaigns` 6101 passed before, with 98.7% against 97%, and now has 96.8%. That is a regression. `classic` 78 had already failed. Neither runs in CI. | Bring 6101 back to 97%. Until then give both a floor beside the expected failure. |
+| `FixedCosts.*` | They pin the old spacing of versions, so their limits hold for a setting that is no longer the default. The default sends 20 to 26% more messages, and no test bounds that. | A case with the default, and limits of its own. |
+| `test_a_replaced_original_takes_no_batch`, deleted | Its successor rightly asks only that the original refuses in the end. But the original still acknowledges until the call arrives, and that loss now has no expected failure. | Keep the old one, expected to fail, while that is a known issue. |
+| `Restarts.ANodeThatIsBrieflySlowStaysAtWork` | It waited until the slowness was noticed, and now waits 12 s. It would pass if the node were never slow. | Assert that versions came more slowly meanwhile. |
+
+### Looser, for a sound reason
+
+| Test | Change | Reason |
+|---|---|---|
+| `CalmRounds.TakeFewHopsOn27Nodes` | 19 hops, from 14 | The recorded cost of [hubs](hubs.md). Hops to other members are now held to 7, and the routes of 1,000 nodes to 20, from 25. |
+| `test_argus_shows_whether_the_server_acknowledged` | An earlier row was added | A last ACK at a log's start is now unsure. On the old input, `A_R` and `FA_` went from counted to unsure, and no test of Argus says so. |
+| `SuspicionTest`, and two of `Stalls` | No demand that a node sheds tiles, or is barred the third time that it is briefly slow | Shedding is gone. The other demands on bars stand, and `Weights.*` tests its successor. |
+| `Links.AWideClusterGoesRoundALink…` | The prober's way round counts too | It may now come first. The 15 s and the unchanged attempt stand. |
+| Two of `Sites`, and `Survey.TakesANewClient…` | Another port, or clients on the probed one | The old inputs demanded that a scan be missed. |
+| `finding_rules.py` | It states one more condition on its inputs | Only its description changed. |
+
+### As strict, or stricter
+
+| Test | Change |
+|---|---|
+| `LargeTensor.ARefreshReadsEachFileAFewTimes` | Each limit is two passes lower again. |
+| Four of `PaceTest` | Other exact figures, under the new rules. One now really turns its senders away. |
+| `test_changes_leave_out_components_that_cancel`, `test_unlike_timeouts.py` | Exact results in place of bounds. |
+| `test_very_fast_calls…`, `layout_test.cc`, the simulation's plans, the fuzzer's entries | More cases. The first gained a lower bound. |
+| Two of `Stalls`, `ABarDoubles…AfterTheLast`, `AGapAsLongAsAnIdleTimeout…`, `test_scattered_scans.py`, `test_whole_patterns.py`, and cases in five more files | They were expected to fail, and must now pass. |
+| `test_trusts_a_renewed_certificate…`, `backup_test.cc`, and the rest | A tab is cleared, a signature changed, or tests were only added. |
+
+`Untidy/PromiseTest.ParallelRunsKeepTheBounds` is still skipped.
