@@ -16,10 +16,6 @@ constexpr bool is_light(double cells, double usual) {
   return cells < kLeastShare * usual;
 }
 
-constexpr bool is_real(double cells, double usual) {
-  return cells >= kLeastCells && !is_light(cells, usual);
-}
-
 // The bins up to this time have begun by that clock, or nearly.
 constexpr uint64_t last_begun(int64_t clock, uint64_t bin_seconds) {
   constexpr uint64_t kMostSkewSeconds = 60;

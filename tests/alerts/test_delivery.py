@@ -201,9 +201,9 @@ def serve_events(plant: Plant, events: list[Json]) -> str:
         def do_GET(self) -> None:
             after = int(parse_qs(urlsplit(self.path).query).get("after", ["0"])[0])
             page = events[after : after + 100]
-            reply = {"rank": 2, "values": "count", "modes": ["mode1", "mode2", "mode3"], "bin_seconds": 0, "ids": ["1"]}
+            reply = {"rank": 2, "values": "count", "modes": ["mode1", "mode2", "mode3"], "bin_seconds": 0}
             reply |= {"nodes": [], "events": page, "after": after + len(page), "last": len(events), "forgotten": 0}
-            reply |= {"version": 1, "findings": []}
+            reply |= {"factors": "signed", "lineage": ["1"], "version": 1, "findings": []}
             self.send_response(200)
             self.end_headers()
             self.wfile.write(json.dumps(reply).encode())

@@ -101,15 +101,13 @@ class Client:
         marks = None if unsure is None else np.asarray(unsure)
         body, arguments = encode(columns, self.modes, marks), {}
         if site is not None:
-            self._await_protocol(6, "sites")  # A node of release 0.5.0 would take the batch, and ignore its site.
             arguments["site"] = site
         if marks is not None and marks.any():
             self._await_protocol(8, "unsure rows")
             arguments["unsure"] = "true"
         target = f"/v1/batches/{quote(producer, safe='')}/{seq:d}?{urlencode(arguments, quote_via=quote)}"
         reply = json.loads(self._request("PUT", target.removesuffix("?"), body))
-        unmodelled = reply["outside_window"]  # A node of release 0.5.0 stores none of them.
-        return Ack(reply["entries"], reply["version"], unmodelled, reply.get("outside_history", unmodelled))
+        return Ack(reply["entries"], reply["version"], reply["outside_window"], reply["outside_history"])
 
     def next_seq(self, producer: str) -> int:
         """The seq after the producer's highest, or 0. A collector that has lost its count goes on from here."""

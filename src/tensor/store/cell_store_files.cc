@@ -2,27 +2,13 @@
 
 #include <ranges>
 
+#include "base/ranges.h"
 #include "tensor/columns/loops.h"
 #include "tensor/labels/renumbering.h"
 #include "tensor/store/cell_store.h"
 
 namespace tidecp::tensor {
 namespace {
-
-// The same positions as these ascending ranges, in as few as can be.
-std::vector<Range> coalesced(std::span<const Range> ranges) {
-  std::vector<Range> few;
-  for (const Range range : ranges) {
-    if (few.empty() || few.back().last + 1 != range.first) few.push_back(range);
-    few.back().last = range.last;
-  }
-  return few;
-}
-
-bool contain(std::span<const Range> ascending, Position position) {
-  const auto found = std::ranges::lower_bound(ascending, position, {}, &Range::last);
-  return found != ascending.end() && found->contains(position);
-}
 
 // A binding has all of its file's labels, unless those of other parts have been shed.
 bool serves_any_part(const Binding& binding) { return !binding.has_absent(); }
@@ -33,7 +19,7 @@ void seal_within(Tile& tile, std::span<const Range> ranges, const Extents& fresh
   const std::vector<Labels> labels = store.labels();
   Tile whole{.range = tile.range};
   for (Tile& part : tile.split(cut_at(tile.range, ranges), labels, store.atom())) {
-    if (contain(ranges, part.range.first)) {
+    if (contains(ranges, part.range.first)) {
       Extents own = fresh;
       std::erase_if(own, [&](const auto& it) { return !part.range.contains(it->range().first); });
       part.seal(own, times, stamp, labels);
@@ -74,7 +60,7 @@ std::vector<Range> CellStore::parts_to_attach(const CellFile& file,
   }
   const std::vector<Range> wanted = coalesced(ranges);
   const auto is_wanted = [&](Range part) {
-    return contain(wanted, part.first) && !file.pages_meeting(part).empty();
+    return contains(wanted, part.first) && !file.pages_meeting(part).empty();
   };
   std::vector<Range> parts;
   for (const Tile& tile : tiles_) {

@@ -142,7 +142,7 @@ BackupReport back_up(Link& link, Folder& folder, bool takes_over, const CheckPol
   folder.begin_run();
   Lease lease(link, manifest.id, bytes);
   Copier copier(link, folder, lease, manifest.id, Turn(folder, bytes, policy));
-  std::optional<Owner> owner;
+  Owner owner;
   try {
     owner = claim(link, folder, manifest, takes_over);
     folder.prune(manifest);  // What a killed run has left may take the room that this one needs.

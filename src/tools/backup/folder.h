@@ -18,7 +18,6 @@ std::string log_name(ObjectId object);
 std::vector<std::string> names_in(const Manifest& manifest);
 
 // The cluster that a folder belongs to, as of its last backup. It follows the Manifest in format 2.
-// A backup that release 0.6.0 can restore stays in format 1.
 struct Owner {
   Lineage lineage;
   std::vector<std::string> addresses;

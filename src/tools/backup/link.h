@@ -33,15 +33,6 @@ class Link {
   // Gives the bytes of one object of a backup to `sink`, in pieces.
   void read(BackupId backup, const Manifest::Object& object,
             absl::FunctionRef<void(BytesView)> sink);
-
-  // For a request that release 0.6.0 lacks.
-  template <class Request>
-  std::optional<typename Request::Reply> call_if_known(const Request& request) try {
-    return call(request);
-  } catch (const Error& error) {
-    if (error.code() != Code::kNotFound) throw;
-    return std::nullopt;
-  }
 };
 
 // Keeps the cluster from ending a transfer, and logs its progress. Any threads may use it.

@@ -12,11 +12,6 @@ std::optional<Manifest> earlier_in(const Folder& folder) try {
               error.what());
 }
 
-// All that a cluster below protocol level 7 tells of itself.
-Identify::Reply guess_identity(const Manifest& next, const ledger::Milestone& earlier) {
-  return {.lineage = {next.cluster}, .has_passed = next.version >= earlier.version};
-}
-
 ledger::State ledger_in(const Folder& folder, const Manifest& manifest) {
   Bytes snapshot;
   folder.read(object_name(manifest.objects.back().id), [&](BytesView more) { snapshot += more; });
@@ -63,20 +58,16 @@ bool is_owner_itself(const Owner& owner, const Manifest& next, const ledger::Sta
 
 }  // namespace
 
-std::optional<Owner> claim(Link& link, const Folder& folder, const Manifest& next,
-                           bool takes_over) {
+Owner claim(Link& link, const Folder& folder, const Manifest& next, bool takes_over) {
   using Stage = ledger::TrialBook::Stage;
   const std::optional<Manifest> earlier = earlier_in(folder);
   Owner owner = earlier ? folder.owner() : Owner();
-  const std::optional<Identify::Reply> told = link.call_if_known(Identify{owner.milestone});
-  const Identify::Reply cluster = told.value_or(guess_identity(next, owner.milestone));
-  std::optional<Owner> granted;
-  if (told)
-    granted = {cluster.lineage, cluster.addresses, {next.version, cluster.least, next.batches}};
+  const Identify::Reply cluster = link.call(Identify{owner.milestone});
+  Owner granted{cluster.lineage, cluster.addresses, {next.version, cluster.least, next.batches}};
   if (!earlier) return granted;
 
   const Kinship kin = kinship(owner.lineage, cluster.lineage);
-  const bool is_same = told && kin == Kinship::kSame;
+  const bool is_same = kin == Kinship::kSame;
   const ledger::State state = is_same ? ledger::State() : ledger_at(link, next);
   if (state.trial.is_trial() && !is_trials_own(owner, next, cluster.lineage, state.trial)) {
     throw Error(Code::kConflict,

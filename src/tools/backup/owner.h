@@ -7,9 +7,9 @@
 
 namespace tidecp::backup {
 
-// For a backup that has just begun. Returns the folder's owner from now on, which a cluster below
-// protocol level 7 leaves unset. Throws kConflict if it may not replace the folder's earlier
-// backup. With `takes_over`, any cluster may that is no trial.
-std::optional<Owner> claim(Link& link, const Folder& folder, const Manifest& next, bool takes_over);
+// For a backup that has just begun. Returns the folder's owner from now on. Throws kConflict if
+// it may not replace the folder's earlier backup. With `takes_over`, any cluster may that is no
+// trial.
+Owner claim(Link& link, const Folder& folder, const Manifest& next, bool takes_over);
 
 }  // namespace tidecp::backup

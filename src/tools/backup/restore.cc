@@ -94,7 +94,7 @@ RestoreReport restore(Link& link, const Folder& folder,
   const BeginRestore::Reply begun = link.call(BeginRestore{manifest.id, manifest.settings});
   Lease lease(link, manifest.id, std::reduce(sizes.begin(), sizes.end()));
   if (!begun.is_applied) {
-    link.call_if_known(Inherit{{manifest.id, folder.owner().lineage}});
+    link.call(Inherit{{manifest.id, folder.owner().lineage}});
     if (ledger::keeps_more(manifest.stored_bins, begun.stored_bins)) {
       spdlog::warn("this cluster keeps only {} time bins, so it will drop the backup's older ones",
                    begun.stored_bins);

@@ -17,7 +17,10 @@ TEST(Feeder, CopiesTogetherSendEachBatchOnceDespiteRefusals) {
     if (++requests % 7 == 0) return {429};
     const tensor::Entries entries = flows::decode_binary({}, {}, request.body());
     EXPECT_TRUE(stored.emplace(request.target(), entries.digest()).second);
-    return {200, fmt::format(R"({{"entries": {}, "version": 1}})", entries.size())};
+    return {
+        200,
+        fmt::format(R"({{"entries": {}, "version": 1, "outside_window": 0, "outside_history": 0}})",
+                    entries.size())};
   });
   client::Cluster cluster({node.url()}, {});
   const generator::Stream stream({.entries = 4050, .batch_entries = 100});
@@ -42,7 +45,8 @@ TEST(Feeder, CopiesTogetherSendEachBatchOnceDespiteRefusals) {
 TEST(Feeder, DueTimesFollowTheRateAndNotTheCluster) {
   FakeNode node([](const FakeNode::Request&) {
     std::this_thread::sleep_for(5ms);
-    return FakeNode::Reply{200, R"({"entries": 100, "version": 1})"};
+    return FakeNode::Reply{
+        200, R"({"entries": 100, "version": 1, "outside_window": 0, "outside_history": 0})"};
   });
   client::Cluster cluster({node.url()}, {});
   std::vector<Delivery> deliveries;

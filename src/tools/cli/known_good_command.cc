@@ -70,12 +70,8 @@ void run(const KnownGoodOptions& options) {
   client::Cluster cluster = options.client.cluster();
   if (changes) send_change(cluster, options);
   const json::value document = cluster.get_json("/v1/known-good");
-  if (const json::value* entries = document.as_object().if_contains("entries")) {
-    for (const auto& entry : entries->as_array())
-      fmt::print("{}\n", line_of(entry, options.is_long));
-  } else {
-    for (const auto& host : document.at("known_good").as_array()) fmt::print("{}\n", plain(host));
-  }
+  for (const auto& entry : document.at("entries").as_array())
+    fmt::print("{}\n", line_of(entry, options.is_long));
 }
 
 }  // namespace

@@ -23,9 +23,9 @@ void list(const MembersOptions& options) {
   std::vector<TableRow> rows = {{"ID", "URL", "PEER ADDRESS", "ZONE", "STATE"}};
   for (const json::value& node : document.at("nodes").as_array()) {
     const bool leads = node.at("url") == document.at("leader");
-    const json::value* zone = node.as_object().if_contains("zone");  // Release 0.5.0 has none.
+    const std::string zone = plain(node.at("zone"));
     rows.push_back({plain(node.at("id")), plain(node.at("url")), plain(node.at("address")),
-                    zone == nullptr || zone->as_string().empty() ? "-" : plain(*zone),
+                    zone.empty() ? "-" : zone,
                     plain(node.at("state")) + (leads ? ", leader" : "")});
   }
   print_table(rows, 5);

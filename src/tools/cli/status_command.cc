@@ -56,13 +56,9 @@ std::string describe_span(const json::value& hours, const json::value& start) {
       start.is_null() ? "" : ", from " + flows::format_timestamp(start.to_number<uint64_t>()));
 }
 
-// A node of release 0.5.0 does not tell.
 void add_retention(const json::value& cluster, const json::value& version,
                    std::vector<TableRow>& rows) {
-  if (!cluster.as_object().contains("history") || !version.as_object().contains("history_start") ||
-      (cluster.at("retain_hours").is_null() && version.at("window_start").is_null())) {
-    return;
-  }
+  if (cluster.at("retain_hours").is_null() && version.at("window_start").is_null()) return;
   rows.push_back({"Window", describe_span(cluster.at("retain_hours"), version.at("window_start"))});
   const json::value& history = cluster.at("history");
   rows.push_back(
@@ -94,11 +90,10 @@ void print_summary(const json::value& cluster, const json::value& version) {
       {"Leader", cluster.at("leader").is_null() ? "none" : plain(cluster.at("leader"))},
       {"Model",
        fmt::format("rank {}, {} values", whole(cluster, "rank"), plain(cluster.at("values")))}};
-  if (const json::value* trial = cluster.as_object().if_contains("trial");
-      trial && !trial->is_null())
-    rows.push_back({"Trial", plain(trial->at("id")) + ", until `tidecp promote`"});
+  if (const json::value& trial = cluster.at("trial"); !trial.is_null())
+    rows.push_back({"Trial", plain(trial.at("id")) + ", until `tidecp promote`"});
   if (cluster.at("refusing").as_bool()) rows.push_back({"Refusing", plain(cluster.at("refusal"))});
-  if (cluster.as_object().contains("unreadable_bytes") && whole(cluster, "unreadable_bytes") > 0) {
+  if (whole(cluster, "unreadable_bytes") > 0) {
     rows.push_back({"Unreadable", fmt::format("{} of stored data are on too few running nodes",
                                               in_bytes(whole(cluster, "unreadable_bytes")))});
   }
@@ -117,9 +112,8 @@ void print_summary(const json::value& cluster, const json::value& version) {
     const double balance = static_cast<double>(most) * up / total;
     rows.push_back({"Balance", fmt::format("the fullest node holds {:.2f}x the mean", balance)});
   }
-  if (const json::value* warning = cluster.as_object().if_contains("zone_warning")) {
-    if (!warning->as_string().empty()) rows.push_back({"Zones", plain(*warning)});
-  }
+  if (const std::string warning = plain(cluster.at("zone_warning")); !warning.empty())
+    rows.push_back({"Zones", warning});
   if (const json::value* certificate = cluster.as_object().if_contains("certificate")) {
     const std::string warning = plain(certificate->at("warning"));
     const std::string end = os::date_of(certificate->at("expires").to_number<int64_t>());
@@ -140,7 +134,7 @@ void print_nodes(const json::value& cluster) {
   print_table(rows, 3);
 }
 
-// Null if the cluster cannot tell, as when a node is of an earlier release.
+// Null if the cluster cannot tell.
 json::value sensors_of(client::Cluster& cluster) try {
   return cluster.get_json("/v1/sensors?allow_stale=true", 0s).at("sensors");
 } catch (const Error&) {

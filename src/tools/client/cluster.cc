@@ -29,13 +29,11 @@ constexpr double kSkipAfterFailure = 0.382;
 
 Settings settings_of(const json::value& document) {
   try {
-    // Release 0.5.0 has only signed factors, and does not name them.
-    const json::value* kind = document.as_object().if_contains("factors");
     return {document.at("rank").to_number<int>(),
             tensor::values_named(json::value_to<std::string>(document.at("values"))),
             flows::Schema::described(json::value_to<std::vector<std::string>>(document.at("modes")),
                                      document.at("bin_seconds").to_number<uint64_t>()),
-            kind != nullptr ? factors::kind_named(kind->as_string()) : factors::Kind::kSigned};
+            factors::kind_named(document.at("factors").as_string())};
   } catch (const std::exception&) {
     throw Error(Code::kCorrupt, "/v1/cluster does not give the settings of a tidecp cluster");
   }

@@ -45,12 +45,10 @@ Probe probe(const std::string& url, const Credentials& credentials, Duration lim
 
 }  // namespace
 
-// Release 0.6.0 has only `ids`, and no header. A node that awaits its cluster has only the header.
+// A node that awaits its cluster has only the header.
 Lineage Probe::lineage() const {
-  for (const char* pointer : {"/lineage", "/ids"}) {
-    if (const json::value ids = field_of(response, pointer); ids.is_array())
-      return parse_lineage(absl::StrJoin(json::value_to<std::vector<std::string>>(ids), ","));
-  }
+  if (const json::value ids = field_of(response, "/lineage"); ids.is_array())
+    return parse_lineage(absl::StrJoin(json::value_to<std::vector<std::string>>(ids), ","));
   return response.lineage();
 }
 
@@ -67,7 +65,7 @@ bool Probe::has_leader() const { return field_of(response, "/leader").is_string(
 std::vector<std::string> Probe::members() const { return of_each_node(response, "url"); }
 
 Credentials Probe::keeping_to(Credentials credentials) const {
-  Machines machines;  // Release 0.6.0 has no header for them.
+  Machines machines;
   for (const std::string& address : of_each_node(response, "address"))
     machines.insert(machine_at(address));
   credentials.cluster = lineage();

@@ -30,14 +30,11 @@ Duration jittered(Duration pause) { return pause + pause * (std::random_device()
 Ack ack_of(const Response& response, const std::string& url) {
   try {
     const boost::json::value document = response.json();
-    const auto count = [&](std::string_view name, uint64_t if_missing) {
-      const boost::json::value* found = document.as_object().if_contains(name);
-      return found == nullptr ? if_missing : found->to_number<uint64_t>();
+    const auto count = [&](std::string_view name) {
+      return document.at(name).to_number<uint64_t>();
     };
-    const uint64_t unmodelled = count("outside_window", 0);  // Release 0.5.0 stores none of them.
-    return {document.at("entries").to_number<uint64_t>(),
-            document.at("version").to_number<Version>(), url, unmodelled,
-            count("outside_history", unmodelled)};
+    return {count("entries"), count("version"), url, count("outside_window"),
+            count("outside_history")};
   } catch (const std::exception&) {
     throw Error(Code::kCorrupt, "{} did not answer with an acknowledgement", url);
   }

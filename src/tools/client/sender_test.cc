@@ -10,7 +10,7 @@ namespace {
 using testing::HasSubstr;
 using Reply = FakeNode::Reply;
 
-const Reply kAck{200, R"({"entries": 3, "version": 7})"};
+const Reply kAck{200, R"({"entries": 3, "version": 7, "outside_window": 0, "outside_history": 0})"};
 
 // Gives these replies in turn, and then the last for ever.
 FakeNode::Handler script(std::vector<Reply> replies) {
@@ -173,7 +173,7 @@ TEST(Cluster, AdoptsListedNodesOnlyIfTheyIncludeAKnownOne) {
     return Reply{
         200,
         fmt::format(
-            R"({{"rank": 8, "values": "count", "modes": ["mode1", "mode2", "mode3"], "bin_seconds": 0, "nodes": [{{"url": "{}"}}, {{"url": "{}"}}]}})",
+            R"({{"rank": 8, "values": "count", "factors": "signed", "modes": ["mode1", "mode2", "mode3"], "bin_seconds": 0, "nodes": [{{"url": "{}"}}, {{"url": "{}"}}]}})",
             other.url(), listed)};
   });
   Cluster cluster({node.url()}, {});

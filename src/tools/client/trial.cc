@@ -50,9 +50,9 @@ Credentials naming_trial(const std::vector<std::string>& urls, Credentials crede
 bool promote(const std::vector<std::string>& urls, const Credentials& credentials, bool is_forced) {
   Cluster cluster(urls, naming_trial(urls, credentials));
   const json::value document = cluster.describe();
-  const json::value* trial = document.as_object().if_contains("trial");
-  if (trial == nullptr || trial->is_null()) return false;
-  auto suspects = json::value_to<std::vector<std::string>>(trial->at("originals_urls"));
+  const json::value& trial = document.at("trial");
+  if (trial.is_null()) return false;
+  auto suspects = json::value_to<std::vector<std::string>>(trial.at("originals_urls"));
   suspects.insert(suspects.end(), urls.begin(), urls.end());
   bool lets_both_run = false;
   for (const Probe& probe : probe_whoever(suspects, credentials)) {

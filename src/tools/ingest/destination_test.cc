@@ -13,6 +13,8 @@ class RefusedIngest : public IngestTest {
     std::string log = "ts,src,dst,port\n";
     for (int port = 0; port < 1000; ++port) log += fmt::format("1767225600,::1,::2,{}\n", port);
     write("flows.csv", log);
+    const char* const ack =
+        R"({"entries": 0, "version": 1, "outside_window": 0, "outside_history": 0})";
     std::vector<size_t> sizes;
     const FakeNode node([&](const FakeNode::Request& request) -> FakeNode::Reply {
       if (request.body().empty())
@@ -21,11 +23,11 @@ class RefusedIngest : public IngestTest {
       const size_t size =
           flows::decode_batch({}, tensor::Values::kLog1p, flows::kBinaryType, request.body())
               .size();
-      if (size == 0) return {200, R"({"entries": 0, "version": 1})"};
+      if (size == 0) return {200, ack};
       if (size > 100 && refusals-- > 0) return {429, fmt::format(R"({{"error": "{}"}})", cause)};
       EXPECT_NE(request.target().find(fmt::format("/{}?", sizes.size())), std::string::npos);
       sizes.push_back(size);
-      return {200, R"({"entries": 0, "version": 1})"};
+      return {200, ack};
     });
     client::Cluster cluster({node.url()}, {});
     EXPECT_EQ(run(*to_cluster(cluster, {.patience = 60s})).sent, 1000) << messages_;
