@@ -55,7 +55,7 @@ class Discarder(BaseHTTPRequestHandler):
         sizes.append(entries)
         made = self.cursors.get(producer, {"time": int(query.get("time", 0)), "serial": len(self.cursors) + 1})
         self.cursors[producer] = made | {"producer": producer, "cursor": query["cursor"], "next_seq": len(sizes)}
-        self.reply(entries=entries, version=1)
+        self.reply(entries=entries, version=1, outside_window=0, outside_history=0)
 
     def do_GET(self) -> None:
         if self.path.startswith("/v1/cursors"):
@@ -70,7 +70,7 @@ class Discarder(BaseHTTPRequestHandler):
             self.reply(receipts=[{"entries": it} for it in self.sizes[unquote(self.path.split("/")[3])]])
         else:
             modes = ["src", "dst", "port", "hour"]
-            self.reply(rank=8, values="log1p", modes=modes, bin_seconds=3600, nodes=[], protocol=8)
+            self.reply(rank=8, values="log1p", factors="signed", modes=modes, bin_seconds=3600, nodes=[], protocol=8)
 
 
 @contextmanager

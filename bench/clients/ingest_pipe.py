@@ -36,7 +36,7 @@ def stand_in(cluster_url: str, delay: float) -> ThreadingHTTPServer:
         def do_PUT(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
             time.sleep(delay)
-            self.answer(json.dumps({"entries": 0, "version": 1}).encode())
+            self.answer(json.dumps({"entries": 0, "version": 1, "outside_window": 0, "outside_history": 0}).encode())
 
         def log_message(self, format: str, *args: object) -> None:
             pass
