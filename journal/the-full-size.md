@@ -39,3 +39,40 @@ A feed of 1.5M entries/s with 400 readers followed, for 240 s around an hour's e
 | The first large apply after the restart | 3.3 s |
 | Two applies as the closed hour's save began | 1.4 and 1.0 s |
 | Joining a flush in which 1.6M of 2.6M destinations lagged | 3.1 s, and 1 s to stage it |
+
+## The full size
+
+Forty-eight such machines loaded `--window 30G --seed 270204` with bdda2ca3, each sending its own part with 20 batches of 100,000 in flight. Their hosts took 3% of the median one's time, and at most 20%. The time to store an entry differed about fourfold between the fastest and the slowest.
+
+**45.1 billion entries were published after 27 min 21 s, as 31.9 billion nonzeros.** The target is 20 minutes. No node was left out, and no attempt ended. A node had at most 8.4 GB of memory and 15.3 GB of disk in use, and the fullest held 1.48 times the mean, by its speed.
+
+| | It took | The limit | How the limit was counted |
+|---|---|---|---|
+| The load, until published | 1,641 s | 470 s | 50 bytes an entry, over 48 links of 100 MB/s |
+| Of that, storing entries | 875 s, at 51M a second | | |
+| Admissions that waited over 12 s for a save or a move | 454 s | 0 | |
+| Refreshes at 1.4, 9.9 and 31.9 billion cells | 42, 119 and 130 s | 1, 5 and 15 s | Seven sweeps of 13 ns a cell on 192 cores |
+
+Half of the senders had finished after 1,408 s, 90% after 1,421, and the last after 1,501.
+
+| Phase of the load | Runs | Half done, ms | 90% | The last | Computing | Sending | Disk | Waiting for other nodes | Own work of the busiest and the median node, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| Waiting for the next step | 682 | 1,018 | 1,029 | 1,049 | 0% | 0% | 0% | 99% | 9, 0 |
+| A part's delivery, beside the last part's apply | 941 | 1,341 | 1,496 | 1,657 | 30% | 1% | 0% | 58% | 1,064, 475 |
+| Waiting for that delivery | 977 | 483 | 682 | 1,012 | 0% | 0% | 0% | 72% | 25, 3 |
+| Apply | 977 | 177 | 419 | 844 | 41% | 0% | 1% | 0% | 458, 170 |
+| Merge | 977 | 52 | 326 | 743 | 16% | 0% | 0% | 0% | 180, 46 |
+| A save, or a part of one | 24 | 41,710 | 41,749 | 41,797 | 26% | 1% | 1% | 72% | 23,474, 11,677 |
+| A quick survey | 323 | 1,750 | 1,781 | 1,830 | 37% | 0% | 0% | 61% | 1,331, 650 |
+| A rebalance | 196 | 1,344 | 1,453 | 1,570 | 13% | 0% | 0% | 80% | 735, 159 |
+| The first three refreshes | 3 | 54,493 | 54,513 | 54,523 | 43% | 0% | 0% | 57% | 34,452, 23,174 |
+
+The columns are as in [the earlier tables](where-the-time-goes.md#phases). The median machine was idle for 38% of the load, in programs for 35% and in the kernel for 23%, and sent 71 MB/s.
+
+**Who was last.** No machine was last in more than an eighth of the applies, where two were last in 57% of 0.8.0's steps. The tail is now whichever machine stalls in that part.
+
+**What gave way.**
+
+- **The log's room was [sized by the root's cells](bugs/log_sized_by_the_roots_share.md),** and the root had half to two thirds of an even share. So saves came too early, and wrote 194 GB of unsealed bins beside 167 GB of sealed ones. From the fifth hour on, admissions waited for them.
+- **Senders drifted apart** by up to a sixth, which is more than an hour of the stream. So two or three bins were open at once.
+- **The refresh at 9.9 billion cells took almost as long as that at 31.9.** It ran beside a seal, and then solved the hosts three times.

@@ -22,10 +22,9 @@ constexpr double kLargestSurprise = 4;
 constexpr double kLeastGain = 1.12;
 constexpr double kLeastGainOverEven = 1.35;
 
-// A slow worker keeps enough to show when it has recovered. No worker's part is much larger than an
-// even one, since its failure costs that much more, and a load may not have shown its size yet.
+// A slow worker keeps enough to show when it has recovered.
 constexpr double kLeastShare = 1.0 / 8;
-constexpr double kMostShare = 1.5;
+constexpr double kMostShare = Weights::kMostShare;
 
 // A worker takes more than an even part only up to the first fullness, and gives it back at the
 // second.

@@ -147,5 +147,13 @@ TEST(Speeds, NoMachineIsFilledFurtherThanEvenSharesWouldFillIt) {
   }
 }
 
+TEST(Weights, NoSurvivorOfFastNodesGetsMoreThanTheMostShare) {
+  const Weights weights{{{0, 25}, {1, 25}, {2, 150}, {3, 150}, {4, 150}}};
+  const std::vector<double> shares = weights.shares(std::vector<NodeId>{0, 1, 4});
+  EXPECT_DOUBLE_EQ(shares[0], 0.75);
+  EXPECT_DOUBLE_EQ(shares[1], 0.75);
+  EXPECT_DOUBLE_EQ(shares[2], 1.5);
+}
+
 }  // namespace
 }  // namespace tidecp::partition
