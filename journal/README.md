@@ -5,6 +5,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 ## Where the time goes
 
 - [Where the time goes](where-the-time-goes.md)
+- [The full size on 48 machines](the-full-size.md)
 - [Four billion nonzeros on 1,000 nodes](four-billion-on-1000-nodes.md)
 - [A rehearsal on 1,000 nodes](rehearsal-on-1000-nodes.md)
 - [What bounds one machine](one-machine.md)
@@ -44,6 +45,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Why threads did not shorten a refresh, and when a loop calls a helper](threads-of-a-refresh.md)
 - [What a core may clear](what-a-core-may-clear.md)
 - [The judge of the fit](judge-of-the-fit.md)
+- [A core at full size](a-core-at-full-size.md)
+- [The passes of a refresh](passes-of-a-refresh.md)
 
 ## The gate and the pace
 
@@ -58,12 +61,15 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [What a small batch sets off](batch-traffic.md)
 - [Knowing a load when it is refused, slow or interrupted](knowing-a-load.md)
 - [Probes beside a long look](probes-beside-looks.md)
+- [One refresh for a version](one-refresh-a-version.md)
+- [Overlapping a load, and sending less of it](overlapping-a-load.md)
 
 ## Rounds and rows
 
 - [Rounds and the cache](rounds-and-cache.md)
 - [Cheaper rounds and flushes](cheaper-rounds.md)
 - [The hops of a calm round](calm-rounds.md)
+- [Hubs](hubs.md)
 - [Changes that wait](waiting-changes.md)
 - [Rows that keep up: open sums](open-sums.md)
 - [The flush runs beside the rounds](flush-beside-rounds.md)
@@ -95,6 +101,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 
 - [Partitioning](partitioning.md)
 - [Balancing each round](arriving-balance.md)
+- [Shares by speed](shares-by-speed.md)
 - [Freshness while a node joins or leaves](moving-tiles.md)
 - [Room for any minority, and nodes of unequal size](room-for-a-minority.md)
 
@@ -198,6 +205,9 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Fields that were not read](exporters-fields.md)
 - [The speed of `ingest` on one large log](ingest-speed.md)
 - [A clock for each device](a-clock-for-each-device.md)
+- [Late records, and the gaps that they hide](late-records.md)
+- [Separate followers](separate-followers.md)
+- [The speed of ingest after the fixes](speed-of-ingest-after-the-fixes.md)
 - [What a cap forgets becomes doubt](forgetting-becomes-doubt.md)
 - [Routers in different partitions](routers-in-different-partitions.md)
 - [One log, any token](one-log-any-token.md)
@@ -226,6 +236,8 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [Surveys on large teams](surveys-on-large-teams.md)
 - [Exceptions to the rules of findings](exceptions-to-the-rules.md)
 - [Patterns follow from the stored cells](patterns-from-cells.md)
+- [A search for patterns reads a cell once](reading-a-cell-once.md)
+- [The other callers of a scan's hosts](other-callers.md)
 
 ## Sites, access and the console
 
