@@ -11,11 +11,11 @@
 | A collector's token stops a cluster | Only an admin's does. The caller uses its own, and only over TLS that its own authority has signed |
 | The addresses are another cluster's by then | It reads the lineage first, and the callee checks it again |
 | A late call undoes a later promotion | A promotion raises the generation to the clock, and only a higher one wins |
-| `promote --force` made a second cluster on purpose | If the original answers the command and has a leader, nobody calls it. A plain HTTP request starts no calls either |
+| `promote --force` made a second cluster on purpose | If the original answers the command with a leader, or with a majority that may be electing one, nobody calls it. A plain HTTP request starts no calls either |
 | It calls a burnt original for ever | It gives up after 30 days |
 
 Two other ways were not built. A client could carry the news, but only one that reaches both clusters, and that one loses nothing. A secret in the backup would spare the shared keys, but the caller could not verify whom it calls, and no backup of 0.8.0 has one.
 
 **Left:** the original acknowledges until the call arrives, which takes a second or two after the cut has healed, and up to 6 s more for each URL that still hangs. A restore with other keys cannot call. An original that only the *command* could not reach steps down too, as `promote` says.
 
-**Test:** `test_an_original_that_comes_back_steps_down` and `test_only_a_later_relative_makes_a_cluster_step_down` in `tests/backup/test_promotion.py`. They replace `test_a_replaced_original_takes_no_batch`, which wanted the very first batch after the pause refused. That batch may arrive before any news can.
+**Test:** `test_an_original_that_comes_back_steps_down` and `test_only_a_later_relative_makes_a_cluster_step_down` in `tests/backup/test_promotion.py`. `test_a_replaced_original_takes_no_batch` shows what is left, and is expected to fail.

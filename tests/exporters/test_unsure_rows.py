@@ -51,6 +51,11 @@ def test_argus_shows_whether_the_server_acknowledged(tmp_path: Path, state: str,
     assert stored(tmp_path, [*ARGUS, earlier, f"{T},0.01,tcp,{A},50000,->,{B},443,{state},2"]) == wanted
 
 
+@pytest.mark.parametrize("state", ["A_R", "FA_"])
+def test_a_bare_ack_at_the_start_of_a_tiny_log_may_end_an_earlier_connection(tmp_path: Path, state: str) -> None:
+    assert stored(tmp_path, [*ARGUS, f"{T},0.01,tcp,{A},50000,->,{B},443,{state},2"]) == (0, 1)
+
+
 def test_a_scan_counts_where_a_router_repeats_its_count_as_the_answers(tmp_path: Path) -> None:
     rows = [nprobe((A, 50000, B, it), TCP_FLAGS=ACK, IN_PKTS=1, OUT_PKTS=1) for it in PORTS]
     assert stored(tmp_path, rows) == (len(PORTS), 0)

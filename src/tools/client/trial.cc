@@ -55,9 +55,12 @@ bool promote(const std::vector<std::string>& urls, const Credentials& credential
   auto suspects = json::value_to<std::vector<std::string>>(trial.at("originals_urls"));
   suspects.insert(suspects.end(), urls.begin(), urls.end());
   bool lets_both_run = false;
+  std::set<std::string> answering;
   for (const Probe& probe : probe_whoever(suspects, credentials)) {
     if (!may_be_original(probe, cluster.lineage())) continue;
-    lets_both_run |= probe.has_leader();
+    if (probe.response.status == 200) answering.insert(probe.url);
+    lets_both_run |=
+        probe.has_leader() || 2 * answering.size() > trial->at("originals_urls").as_array().size();
     if (is_forced) continue;
     throw Error(Code::kConflict,
                 "the cluster stays a trial, since {} still answers at {}: stop that and run "

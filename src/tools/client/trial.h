@@ -12,7 +12,8 @@ Credentials naming_trial(const std::vector<std::string>& urls, Credentials crede
 
 // Returns false if the cluster is no trial. Unless `is_forced`, it throws kConflict while a node of
 // the original answers, at its URL in the backup or the copied folders, or at one of `urls`. An
-// original that answers with a leader is left running. Any other is told to step down.
+// original that answers with a leader or a majority is left running. Any other is told to step
+// down.
 bool promote(const std::vector<std::string>& urls, const Credentials& credentials, bool is_forced);
 
 // A promoted cluster.
