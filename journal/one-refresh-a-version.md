@@ -77,3 +77,18 @@ A batch waits for up to one interval, its write and its version. The interval is
 The leader awaited its writers for a quarter of the target from the start of their writes. A slower write missed each admission, and cost its batches another interval. That quarter now counts from when the admission is due. On nine simulated nodes whose syncs take 50, 80, 110, 150 and 200 ms, the p99 went from 1.28, 1.78, 2.10, 3.05 and 3.10 s to 1.21, 1.51, 1.93, 2.57 and 3.20.
 
 We guessed that a refresh's helpers at niceness 5 delay a round's wake-ups, and should be in the idle class beside any feed. A chain of 96 wake-ups on four cores took 37 ms alone, 40 beside such threads and 37 beside idle ones. We left it.
+
+## On 48 machines
+
+One load of 45G entries, on bdda2ca3, took 27 minutes until it was published. Each of its four versions had one refresh: of 3 s for the first batch, 42 s at 1.5G entries, 119 s at 13.5G and 130 s at the end. That is 18% of the time, against 43 and 57% before, but the refreshes themselves had become quicker too. The two that the promise calls for were 10%.
+
+## What stands in the way on one machine
+
+`bench --nodes 9 --preload 10M --rate 1M --seconds 25` misses its p99 of 2 s. We traced every wait of five such runs, two of them at a fifth of the rate. The machine was shared, so we give causes and no figure. None was a flush, a rebalance or an admission.
+
+1. **A new pattern outgrows the refresh that would take it in.** A look finds it at about 1.2 times the weakest component, and the gate closes at 1.4 to 1.5. That is a second or less at this rate. A refresh that finds nothing took 0.8 to 1.0 s, but one that lifts a pattern took 3.4 to 7.3 s, beside looks that run back to back.
+2. **A look for each version.** Once a probe cannot stand in for one, a version that adds 4 to 9% waits for a look of 0.5 to 1.7 s. The next version is then larger, and waits too.
+
+Admitting the feed beside such a refresh neither helps nor harms the p99 much: its batches meet the same look either way. Starting a refresh whenever a probe fails was rejected on paper, since most of the looks that followed found under half of an allowance.
+
+A window of eight hours has eight refreshes in a turn, one for each expiry. The pace adds none. Fewer would need [a larger share to expire with no sweep](bugs/K8.md), which leaves rows behind.

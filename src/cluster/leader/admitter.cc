@@ -219,8 +219,7 @@ bool Admitter::may_admit(bool publishing) const {
   const ledger::State& state = ledger_.state();
   if (state.work.attempt == 0) return false;
   if (!publishing && is_invited()) {
-    return offered_entries_ >= more_.least_entries.value.value_or(
-                                   ledger::PleaseAdmitMore::kLeastShare * version_entries()) ||
+    return offered_entries_ >= more_.least_entries.value.value_or(0) ||
            to_seconds(env_.now() - offers_.front().since) >=
                more_.pause_seconds.value.value_or(HUGE_VAL);
   }

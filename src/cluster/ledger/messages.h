@@ -41,8 +41,6 @@ struct PleasePublish {
 struct PleaseAdmitMore {
   static constexpr net::MessageKind kKind = 63;
   static constexpr Lane kLane = Lane::kControl;
-  // Of a full admission: what a root of release 0.7.0 means by `least_entries`.
-  static constexpr double kLeastShare = 0.125;
 
   AttemptNumber attempt = 0;
   StripeNumber after = 0;  // Only while the stripes after this one hold less than `most_ahead`.

@@ -32,10 +32,10 @@ class FixedCosts : public Scenario {
   // The limits are for each second, so they hold for one pace of versions.
   static Duration freshness(NodeId nodes) { return from_seconds(0.8 + 0.14 * std::log2(nodes)); }
 
-  void start(NodeId nodes) {
+  void start(NodeId nodes, bool has_default_pace = false) {
     Plan plan = calm_plan(nodes);
     plan.producers = 0;
-    plan.options.freshness = freshness(nodes);
+    if (!has_default_pace) plan.options.freshness = freshness(nodes);
     plan.compute = 2ms;
     trial_.emplace(plan, std::getenv("TIDECP_VERBOSE") != nullptr);
     ASSERT_TRUE(world().run_until([&] { return state().work.workers->size() == nodes; }, 60s));
@@ -123,6 +123,16 @@ TEST_F(FixedCosts, EachOfNineNodesWritesOneStripeForAVersion) {
   EXPECT_LE(rates.all_messages - rates.messages[kChunk], 2400);
   EXPECT_LE(worst_acknowledgement_, freshness(9));
   EXPECT_LE(worst_read_, 40ms);
+}
+
+TEST_F(FixedCosts, TheDefaultPaceOfNineNodesTakesUnderTwoVersionsASecond) {
+  ASSERT_NO_FATAL_FAILURE(start(9, /*has_default_pace=*/true));
+  Rates rates = measure(5s);
+  EXPECT_LT(rates.versions, 2);
+  EXPECT_LE(rates.messages[ledger::PleaseAdmit::kKind], 1.3 * 9 * rates.versions);
+  EXPECT_LE(rates.syncs, 130);
+  EXPECT_LE(rates.all_messages - rates.messages[kChunk], 2800);
+  EXPECT_LE(worst_acknowledgement_, 1s);
 }
 
 TEST_F(FixedCosts, AWriterThatIsNotHeardDelaysAdmissionsByAQuarterOfTheTargetAtMost) {
