@@ -42,6 +42,23 @@ With only the first two changes, the same 12 machines made each refresh with one
 
 A lift with reserves ends the search even if its lead is not collected. It has weighed every pattern that showed half of what matters, so a false lead has displaced nothing. If those patterns do not fit in its columns, open contests follow as before.
 
+## On 48 machines
+
+Each of the load's two middle refreshes had one core and one lift, with grains of 0.05 and 0.11, and no open contest. They took 42 and 119 s. From the end of its first scouts the root searched for 7 and 2 s of that, and for 2.4 s in the last refresh, at 32G cells.
+
+## The 2%
+
+Drawn scenes of 3M cells, with nine versions each. None is large enough for a core to grow.
+
+| Build | Seeds | Versions | Missed | Worst |
+|---|---|---|---|---|
+| fac59236, reserves | 3101 to 3104 | 36 | 0 | 0.9959 |
+| f3415a31, sizes and coarse cores | 3111, and 3113 to 3116 | 45 | 0 | 0.9933. Before this work, 3114 and 3116 had 0.9919 and 0.9920 |
+| 25b6f32c | 3112 | 9 | 1 | **0.9705**, from [an older bug](bugs/a_crowded_model_loses_its_fit_between_refreshes.md) |
+| 3a7e050c, with its fix and the other work on speed | 3121 to 3130, and 3132 | 99 | 0 | 0.9930, seed 3125 |
+
+Seed 3131 was cut off unfinished, and is not counted.
+
 ## What failed, and wrong guesses
 
 **Reserves from half of what matters were too few.** On 40 square communities, 5 of 30 seeds fell short, to 0.986 of the best model. From a quarter on, one had 0.997 and the others 1.000. Cores and contests without reserves had 1.000 in all, in 204 steps over all cells against 30 lifts.
@@ -51,6 +68,8 @@ A lift with reserves ends the search even if its lead is not collected. It has w
 **A grain of 0.06 for small tensors gained nothing at 40M cells:** 0.48 us an entry for 0.49. The servers were then sampled too, and the reserves that this called for took a third more memory.
 
 **Twice the seeds in an inventory's party** took it from about 12 parties to 10, and looks from 1.22 to 1.33 us an entry. Its last parties each add one pattern that is near its bar.
+
+**A probe before each look, so that the last inventory might stand,** spared one inventory in eight. An inventory is three quarters of a look's work on the root, and looks are no faster than they were.
 
 **We hoped to skip contests whose pruning keeps no scout.** There were none in 28: a scout that loses is merged into some component.
 
