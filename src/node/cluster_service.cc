@@ -141,7 +141,7 @@ bool ClusterService::step_down(const Lineage& heir, const ledger::StepDown& step
     ledger_.propose(step);
     if (!state.trial.is_trial()) return false;
     spdlog::warn("{} has taken this cluster's place, so it is a trial until `tidecp promote`",
-                 step.url);
+                 step.urls.front());
     return true;
   });
 }

@@ -76,6 +76,13 @@ void insist_on_addressee(ClusterService& cluster, Exchange& exchange, bool is_op
                          : !is_meant || !meant.is_operators_choice()) {
       throw trial_refusal(trial);
     }
+    // It still has the id by which its senders may name it.
+    if (own.stage == ledger::TrialBook::Stage::kReplaced && exchange.method() == "PUT") {
+      throw Rejection(
+          421,
+          "another cluster has taken this one's place, so it takes nothing until `tidecp promote`",
+          "trial");
+    }
     if (is_meant && meant.is_operators_choice())
       exchange.set_header(kLineageHeader, lineage_text(own.lineage));
     return;

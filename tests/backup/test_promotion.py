@@ -166,6 +166,8 @@ def test_an_original_that_comes_back_steps_down(machines: Machines, tmp_path: Pa
     eventually("the original to refuse", lambda: put(live, 1) == 421)
     assert put(heir, 2) == 200
     name = admin.get(f"{live.url}/v1/cluster").json()["trial"]["id"]
+    named = admin.with_headers({"Tidecp-Cluster": name})
+    assert named.request("PUT", f"{live.url}/v1/batches/p/2", Workload().batch(2)).status == 421
     assert "2 batches" in tidecp("backup", "--url", live.url, "--cluster", name, *as_admin, tmp_path / "rest")
 
     assert heir.url in refusal("promote", "--url", live.url, *as_admin)
@@ -174,6 +176,16 @@ def test_an_original_that_comes_back_steps_down(machines: Machines, tmp_path: Pa
     heir.start()
     eventually("the other to refuse", lambda: put(heir, 2) == 421)
     assert put(live, 3) == 200
+
+
+def test_an_original_that_stepped_down_looks_for_all_nodes_of_its_heir(machines: Machines) -> None:
+    live, backup = backed_up(machines)
+    heirs = machines.found(3)
+    kill([live])
+    tidecp("restore", "--take-over", "--url", heirs[0].url, backup)
+    live.start()
+    eventually("the original to refuse", lambda: status(machines, live) == 421)
+    assert set(machines.describe(live)["trial"]["originals_urls"]) == {it.url for it in heirs}
 
 
 def test_only_a_later_relative_makes_a_cluster_step_down(machines: Machines) -> None:

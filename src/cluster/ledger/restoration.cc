@@ -53,6 +53,7 @@ void adapt_history(HistoryBook& history) {
 void keep_own_books(const State& own, State& next) {
   next.founding.settings = own.founding.settings;
   next.expiry = {};
+  if (next.trial.stage == TrialBook::Stage::kPromoted) next.lineage.originals_urls.clear();
   next.lineage.note_restore(next.roster, own.roster);
   next.roster = own.roster;
   next.lone = own.lone;
@@ -196,9 +197,9 @@ void State::on(const Entry& /*entry*/, const TakeOver& take_over) {
 // The later promotion wins, so one that undoes this step outlasts further calls.
 void State::on(const Entry& /*entry*/, const StepDown& step_down) {
   if (trial.is_trial() || step_down.generation <= lineage.generation) return;
-  trial.stage = TrialBook::Stage::kTrial;
+  trial.stage = TrialBook::Stage::kReplaced;
   lineage.generation = step_down.generation;
-  lineage.originals_urls = {step_down.url};
+  lineage.originals_urls = step_down.urls;
 }
 
 }  // namespace tidecp::ledger

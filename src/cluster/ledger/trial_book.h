@@ -21,7 +21,7 @@ struct TakeOver {
 // Makes the cluster a trial, since a relative has taken its place.
 struct StepDown {
   uint64_t generation = 0;  // That relative's.
-  std::string url;
+  std::vector<std::string> urls;
 };
 
 // The book of whether the cluster serves its original's clients. A restore, or a resume at other
@@ -29,12 +29,12 @@ struct StepDown {
 struct TrialBook {
   static constexpr Section kSection{.name = "trial", .level = kLevel8};
 
-  enum class Stage : uint8_t { kNeverTrial, kTrial, kPromoted };
+  enum class Stage : uint8_t { kNeverTrial, kTrial, kPromoted, kReplaced };
 
   Stage stage = Stage::kNeverTrial;
   ClusterId copied_as = 0;  // The id of the last resume at other addresses.
 
-  bool is_trial() const { return stage == Stage::kTrial; }
+  bool is_trial() const { return stage == Stage::kTrial || stage == Stage::kReplaced; }
 
   // For the ids in the control log. They bring a copy's trial back after a snapshot that lacks this
   // book.

@@ -220,6 +220,7 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
 // one URL at a time. See journal/bugs/two_live_clusters.md.
 [[noreturn]] void call_original(serve::ClusterService& cluster, client::Credentials as_admin,
                                 const std::string& own_url) {
+  constexpr size_t kMostUrls = 32;
   as_admin.cluster.clear();
   std::set<std::pair<uint64_t, std::string>> done;  // With the generation.
   for (size_t turn = 0;; ++turn) {
@@ -231,8 +232,12 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
                     [&](const std::string& it) { return done.contains({own.generation, it}); });
       if (urls.empty() || own.stage != ledger::TrialBook::Stage::kPromoted) continue;
       const std::string& url = urls[turn % urls.size()];
-      if (client::tell_to_step_down(url, as_admin, {own.lineage, own.generation, own_url}))
-        done.emplace(own.generation, url);
+      client::Heir heir{own.lineage, own.generation, {own_url}};
+      for (const serve::NodeStatus& it : cluster.status().nodes) {
+        if (!it.url.empty() && it.url != own_url && heir.urls.size() < kMostUrls)
+          heir.urls.push_back(it.url);
+      }
+      if (client::tell_to_step_down(url, as_admin, heir)) done.emplace(own.generation, url);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the node has no cluster yet.
     }
   }

@@ -1,5 +1,7 @@
 #include "tools/client/trial.h"
 
+#include <absl/strings/str_join.h>
+
 #include <boost/json.hpp>
 
 #include "base/error.h"
@@ -60,7 +62,7 @@ bool promote(const std::vector<std::string>& urls, const Credentials& credential
     if (!may_be_original(probe, cluster.lineage())) continue;
     if (probe.response.status == 200) answering.insert(probe.url);
     lets_both_run |=
-        probe.has_leader() || 2 * answering.size() > trial->at("originals_urls").as_array().size();
+        probe.has_leader() || 2 * answering.size() > trial.at("originals_urls").as_array().size();
     if (is_forced) continue;
     throw Error(Code::kConflict,
                 "the cluster stays a trial, since {} still answers at {}: stop that and run "
@@ -81,9 +83,9 @@ bool tell_to_step_down(const std::string& url, const Credentials& credentials,
   const Probe probe = probe_whoever({url}, credentials).front();
   if (probe.response.status != 200) return false;
   if (!may_be_original(probe, heir.lineage)) return true;
-  const std::string target =
-      fmt::format("/v1/cluster/step-down?lineage={}&generation={}&url={}",
-                  lineage_text(heir.lineage), heir.generation, percent_encode(heir.url));
+  const std::string target = fmt::format("/v1/cluster/step-down?lineage={}&generation={}&url={}",
+                                         lineage_text(heir.lineage), heir.generation,
+                                         percent_encode(absl::StrJoin(heir.urls, ",")));
   return Connection(url, credentials, kAnswerLimit).post(target).status == 200;
 } catch (const Error&) {
   return false;

@@ -20,7 +20,7 @@ bool promote(const std::vector<std::string>& urls, const Credentials& credential
 struct Heir {
   Lineage lineage;
   uint64_t generation = 0;
-  std::string url;
+  std::vector<std::string> urls;  // Of some members.
 };
 
 // Returns whether it is done with that URL: the original has heard, or another cluster answers.

@@ -21,14 +21,17 @@ Time now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-// A sample that is mostly of this run's observers is of the same logs.
+// A sample that is mostly of this run's observers is of the same logs. So may one be that has not
+// changed since this run began.
 void Followers::list(Feed& feed) {
   const Slots found = destination_.cursors(feed.prefix);
   feed.own = {feed.own.producer, "", found.first_seq};
   feed.others.clear();
-  feed.exchanged_at = now();
+  const bool is_first = std::exchange(feed.exchanged_at, now()) == Time();
   for (const Slot& slot : found.slots) {
     if (slot.producer == feed.own.producer) feed.own = slot;
+    if (is_first) feed.inherited.insert(slot.cursor);
+    if (feed.inherited.contains(slot.cursor)) continue;
     const Bytes bytes = bytes_of(slot);
     wire::Reader reader(bytes);
     reader.format("a follower's sample of flows", kFormat, kFormat);

@@ -38,6 +38,7 @@ class Followers {
   struct Feed {
     std::string prefix;
     Slot own;
+    absl::flat_hash_set<std::string> inherited;   // The samples that it found at first.
     std::vector<std::pair<Listed, Time>> sample;  // Those with the lowest keys, and when they came.
     absl::flat_hash_map<uint64_t, std::vector<Listed>> others;
     Time exchanged_at;
