@@ -101,8 +101,12 @@ TEST_P(Balancing, RandomWeightsAreFollowed) {
       placement = placement.edited(edits);
     }
     auto tiles = count_by_owner(Placement().edits_to(placement));
+    const double even = 1.0 * placement.size() / workers.size();
+    const double most = std::ranges::max(weights.percent | std::views::values) / sum;
+    // No node gets over half more than an even part, and all move towards that alike.
+    const double kept = std::min(1.0, even / 2 / std::max(most * placement.size() - even, 1.0));
     for (const NodeId node : workers) {
-      const double due = weights.percent[node] / sum * placement.size();
+      const double due = std::lerp(even, weights.percent[node] / sum * placement.size(), kept);
       EXPECT_LE(tiles[node], due + 5) << trial;
       EXPECT_GE(tiles[node], due - 12) << trial;
     }
