@@ -36,3 +36,4 @@ The fourth row was 12,098 until a follower also compared the flows that it had a
 - The fifth row is the price: what only the second router sees on the same interfaces is unsure, and findings skip it. `ingest` says so, and one run for both logs is exact.
 - A busy follower of rows that name their router sends one more empty batch and two listings each 5 s. A quiet one does so for each pass with new flows, or only lists if it is alone.
 - Until eight shared flows are in the samples, the others count twice. So does a backlog that is older than the other's sample. `test_busy_followers_count_their_first_shared_flow_once` is expected to fail. Pipes take no part.
+- A model that tested this restarted one follower of two routers' logs, which then yielded to its own old sample. Samples that have not changed since a run began are now ignored (`test_a_restarted_follower_does_not_yield_to_its_own_old_sample`). The table above is from before that.

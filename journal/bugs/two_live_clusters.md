@@ -19,3 +19,5 @@ Two other ways were not built. A client could carry the news, but only one that 
 **Left:** the original acknowledges until the call arrives, which takes a second or two after the cut has healed, and up to 6 s more for each URL that still hangs. A restore with other keys cannot call. An original that only the *command* could not reach steps down too, as `promote` says.
 
 **Test:** `test_an_original_that_comes_back_steps_down` and `test_only_a_later_relative_makes_a_cluster_step_down` in `tests/backup/test_promotion.py`. `test_a_replaced_original_takes_no_batch` shows what is left, and is expected to fail.
+
+**What a model that tested this found.** Mended: a sender that named the original's id went on feeding it, so a replaced cluster now refuses every batch. It knew one URL of its heir, so `promote` on it missed the others. And a restore inherited its original's calls, which a copy of the folders still does. Open: a second restore of one backup never calls the first. And a promoted drill that is started again within 30 days makes a production that had gone on step down. That loses nothing stored, and `promote --force` undoes it.

@@ -164,3 +164,25 @@ def test_busy_followers_count_their_first_shared_flow_once(write: Write) -> None
     write(range(40000, 42000), range(50000, 52000))
     write(range(42000, 42001), range(0))
     assert write(range(0), range(42000, 42001))[0] == 4003
+
+
+def test_a_restarted_follower_does_not_yield_to_its_own_old_sample(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, logs = start_cluster(1, rank=2), [tmp_path / f"{it}.log" for it in (0, 1)]
+    seen: set[int] = set()
+
+    def add(router: int, ports: range) -> None:
+        row = {"tcp_flags": "...AP.SF", "in_packets": 9, "ip4_router": f"10.9.9.{router + 1}"}
+        with logs[router].open("a") as file:
+            file.writelines(nfdump((A, it, B, 443), T + it % 10000 // 100, **row) + "\n" for it in ports)
+        seen.update(ports)
+        eventually("the rows", lambda: sum(stored(cluster)) >= len(seen))
+
+    for log in logs:
+        log.touch()
+    command = TIDECP, "ingest", "--url", cluster.urls[0], "--follow", *logs
+    with running(tmp_path / "first", *command):
+        add(1, range(40000, 41000))
+        add(0, range(40000, 41001))
+    with running(tmp_path / "second", *command):
+        add(0, range(41001, 43000))
+    assert stored(cluster) == (3000, 0)
