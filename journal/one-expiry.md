@@ -47,6 +47,9 @@ The first four options were weighed on paper. The cost is one small record for e
 
 An original that was only cut off goes on acknowledging after a restore has been promoted. While the cut lasts, that cannot be mended. Take two runs in which the original and its senders are cut off from the operator. In one the operator does nothing, and in the other promotes a restore. The original gets the same messages at the same times in both. In the first it must acknowledge, since all of its nodes are up. So it does in the second. A lease from a third party would tell the runs apart, but would stop a healthy cluster whenever that party is out of reach, and the party would have to outlive the disaster.
 
-After the cut has healed it is decidable, and the promoted cluster [now tells the original](bugs/two_live_clusters.md).
+After the cut has healed it is decidable, and is not done. Two ways were considered:
 
-What limits the harm is already there: `promote` refuses while the original answers, a client that has met the promoted cluster never goes back, and it sends what that cluster lacks.
+- **A client that has met the promoted cluster tells the original.** Any collector's token could then stop a cluster for good, with one header.
+- **The promoted cluster keeps calling the original's addresses.** It would need the original's keys, which a restore need not have, and a new way to stop a cluster from outside. Its old addresses may also be another cluster's by then. We built it, and [took it out again](bugs/two_live_clusters.md).
+
+What limits the harm is already there: `promote` refuses while the original answers, a client that has met the promoted cluster never goes back, and it sends what that cluster lacks. `test_a_replaced_original_takes_no_batch` is expected to fail.

@@ -43,7 +43,7 @@ The census of URLs, the search behind a proxy, the list of met trials, `Tidecp-U
 ## What stays
 
 - A descendant that was never promoted must share a machine with what the client last saw, or an address with the backup. That is for copies that earlier releases resumed, which are live, and for folders that are resumed in place after their cluster has moved away.
-- The original [learns of a promotion](bugs/two_live_clusters.md) only once it can be reached. Take an original that is cut off from the operator, and one that has burnt: `promote` sees the same, and must succeed for the second.
+- The original does not learn of a promotion. Take an original that is cut off from the operator, and one that has burnt: `promote` sees the same, and must succeed for the second.
 - A command of 0.6.0 sends no machines, so it names a restored trial by accident.
 - Two promotions in one second, or a clock that was set back between them, leave the first one's running clients with 503 until they restart.
 

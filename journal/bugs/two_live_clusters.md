@@ -4,7 +4,9 @@
 
 **Cause:** nothing told it. While the cut lasts [nothing can](../one-expiry.md#two-live-clusters).
 
-**Fix:** the promoted cluster keeps the original's URLs, and its leader asks one of them each second. If a relative answers, it is told to step down, and becomes a trial. That state already refuses all clients with the 421 that sends them on, keeps the data for a backup, and ends at `promote`.
+**Open.** The fix below is in a03901b4, 21294614 and 25a951c4, and was taken out again. `test_a_replaced_original_takes_no_batch` is expected to fail.
+
+**What we tried:** the promoted cluster keeps the original's URLs, and its leader asks one of them each second. If a relative answers, it is told to step down, and becomes a trial. That state already refuses all clients with the 421 that sends them on, keeps the data for a backup, and ends at `promote`.
 
 | Danger | Answer |
 |---|---|
@@ -16,8 +18,14 @@
 
 Two other ways were not built. A client could carry the news, but only one that reaches both clusters, and that one loses nothing. A secret in the backup would spare the shared keys, but the caller could not verify whom it calls, and no backup of 0.8.0 has one.
 
-**Left:** the original acknowledges until the call arrives, which takes a second or two after the cut has healed, and up to 6 s more for each URL that still hangs. A restore with other keys cannot call. An original that only the *command* could not reach steps down too, as `promote` says.
+Even so, the original would acknowledge until the call arrives, and a restore with other keys could not call.
 
-**Test:** `test_an_original_that_comes_back_steps_down` and `test_only_a_later_relative_makes_a_cluster_step_down` in `tests/backup/test_promotion.py`. `test_a_replaced_original_takes_no_batch` shows what is left, and is expected to fail.
+**Why it lost.** A model that tested it found six faults in a quarter of an hour. Three stopped the wrong cluster, which 0.8.0 can never do:
 
-**What a model that tested this found.** Mended: a sender that named the original's id went on feeding it, so a replaced cluster now refuses every batch. It knew one URL of its heir, so `promote` on it missed the others. And a restore inherited its original's calls, which a copy of the folders still does. Open: a second restore of one backup never calls the first. And a promoted drill that is started again within 30 days makes a production that had gone on step down. That loses nothing stored, and `promote --force` undoes it.
+- `promote --force` on a drill, with a token that only the drill knows, made a healthy original answer 421 within 5 s. The command took its 401 for silence.
+- A promoted drill that was started again within 30 days stopped the production that had gone on, and no command prevented that.
+- A later restore inherited the list of calls, and stopped a staging copy.
+
+In the other three, both clusters stayed live after all: for a sender that named the original's id, after a second restore of one backup, and after a failback while one node was down. We had mended three of the six.
+
+The second is no slip. An original that comes back after a promotion and a production that goes on after an abandoned failover have the same records, and only the operator knows which is meant. So a cluster must not stop another by itself. **Left to try:** the promoted cluster calls in the same way, and only reports a live relative in its status and metrics.

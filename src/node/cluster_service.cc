@@ -1,16 +1,11 @@
 #include "node/cluster_service.h"
 
-#include <spdlog/spdlog.h>
-
 #include "cluster/leader/supervisor.h"
 #include "cluster/ledger/restoration.h"
 #include "cluster/ledger/safety.h"
 
 namespace tidecp::node {
 namespace {
-
-// An original that has been silent for so long since a promotion is taken for lost.
-constexpr Duration kCallTime = 30 * 24h;
 
 struct AskVerify {
   static constexpr net::MessageKind kKind = 72;
@@ -67,10 +62,7 @@ serve::Identity ClusterService::identity() {
                              .branch = state.lineage.branch,
                              .generation = state.lineage.generation,
                              .stage = state.trial.stage};
-    const bool calls_original = ledger_.consensus().is_leader() &&
-                                env_.wall_seconds() < state.lineage.promoted_at() + kCallTime / 1s;
-    if (state.trial.is_trial() || calls_original)
-      identity.originals_urls = state.lineage.originals_urls;
+    if (state.trial.is_trial()) identity.originals_urls = state.lineage.originals_urls;
     auto addresses =
         std::views::values(state.roster.members) | std::views::transform(&ledger::Member::address);
     if (!std::ranges::equal(addresses, addresses_)) {
@@ -116,32 +108,13 @@ ClusterId ClusterService::trial() {
   });
 }
 
-bool ClusterService::promote(bool calls_original) {
-  return locked(env_, [&]() LOCKED {
+bool ClusterService::promote() {
+  return locked(env_, [this]() LOCKED {
     readiness_.await_quorum();
     ledger_.confirm();
     if (!ledger_.state().trial.is_trial()) return false;
-    const int64_t now = ledger_.consensus().middle_wall_seconds().value_or(env_.wall_seconds());
-    ledger_.propose(calls_original && ledger_.state().roster.protocol() >= kLevel9
-                        ? ledger::Record(ledger::TakeOver{now})
-                        : ledger::Promote{now});
-    return true;
-  });
-}
-
-bool ClusterService::step_down(const Lineage& heir, const ledger::StepDown& step) {
-  return locked(env_, [&]() LOCKED {
-    readiness_.await_quorum();
-    ledger_.confirm();
-    const ledger::State& state = ledger_.state();
-    const Kinship kin = kinship(state.lineage.whole(state, ledger_.consensus().lineage()), heir);
-    if (kin == Kinship::kForeign || kin == Kinship::kSame) return false;
-    if (state.roster.protocol() < kLevel9)
-      throw Error(Code::kUnavailable, "the cluster can step down once all its nodes are upgraded");
-    ledger_.propose(step);
-    if (!state.trial.is_trial()) return false;
-    spdlog::warn("{} has taken this cluster's place, so it is a trial until `tidecp promote`",
-                 step.urls.front());
+    ledger_.propose(
+        ledger::Promote{ledger_.consensus().middle_wall_seconds().value_or(env_.wall_seconds())});
     return true;
   });
 }

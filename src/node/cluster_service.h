@@ -25,8 +25,7 @@ class ClusterService final : public serve::ClusterService {
   uint32_t protocol() override;
   ClusterId known_trial() override;
   ClusterId trial() override;
-  bool promote(bool calls_original) override;
-  bool step_down(const Lineage& heir, const ledger::StepDown& step) override;
+  bool promote() override;
   serve::Verification verify(uint64_t seed) override;
   serve::VerificationProgress verification_progress() override;
   void found() override;

@@ -23,13 +23,12 @@ struct Addressee {
 };
 
 Rejection trial_refusal(ClusterId id) {
-  return {
-      421,
-      fmt::format("this cluster is a trial, since it was restored, copied or replaced: to try it, "
-                  "give --cluster {0}, set TIDECP_CLUSTER={0} or send the header {1}: {0}; "
-                  "to make it the live one, run `tidecp promote`",
-                  cluster_name(id), kLineageHeader),
-      "trial"};
+  return {421,
+          fmt::format("this cluster is a trial, since it was restored or copied: to try it, "
+                      "give --cluster {0}, set TIDECP_CLUSTER={0} or send the header {1}: {0}; "
+                      "to make it the live one, run `tidecp promote`",
+                      cluster_name(id), kLineageHeader),
+          "trial"};
 }
 
 bool is_known_by_own_id(const Identity& cluster, const Addressee& meant) {
@@ -75,13 +74,6 @@ void insist_on_addressee(ClusterService& cluster, Exchange& exchange, bool is_op
     if (is_open_in_trial ? !is_meant && !meant.lineage.empty()
                          : !is_meant || !meant.is_operators_choice()) {
       throw trial_refusal(trial);
-    }
-    // It still has the id by which its senders may name it.
-    if (own.stage == ledger::TrialBook::Stage::kReplaced && exchange.method() == "PUT") {
-      throw Rejection(
-          421,
-          "another cluster has taken this one's place, so it takes nothing until `tidecp promote`",
-          "trial");
     }
     if (is_meant && meant.is_operators_choice())
       exchange.set_header(kLineageHeader, lineage_text(own.lineage));

@@ -22,10 +22,7 @@ class FakeCluster final : public ClusterService {
   uint32_t protocol() override { return kLevel9; }
   ClusterId known_trial() override { return 0; }
   ClusterId trial() override { return 0; }
-  bool promote(bool /*calls_original*/) override { return false; }
-  bool step_down(const Lineage& /*heir*/, const ledger::StepDown& /*step*/) override {
-    return false;
-  }
+  bool promote() override { return false; }
   HistoryStatus history() override { return {}; }
   bool is_ready() override { return false; }
   VerificationProgress verification_progress() override { return {}; }

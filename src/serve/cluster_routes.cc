@@ -42,7 +42,7 @@ void get_cluster(const Services& services, const os::Tls* tls, Call& call) {
   document["lineage"] = json::value_from(lineage_names(identity.lineage));
   if (identity.branch != 0) document["branch"] = identity.branch;
   document["trial"] = nullptr;
-  if (ledger::TrialBook{identity.stage}.is_trial()) {
+  if (identity.stage == ledger::TrialBook::Stage::kTrial) {
     document["trial"] = {{"id", cluster_name(identity.lineage.back())},
                          {"originals_urls", json::value_from(identity.originals_urls)}};
   }
@@ -95,21 +95,7 @@ void resume(const Services& services, Call& call) {
 }
 
 void promote(const Services& services, Call& call) {
-  call.reply(json::object{{"promoted", services.cluster.promote(call.flag("call_original"))}});
-}
-
-void step_down(const Services& services, Call& call) {
-  constexpr size_t kLongestUrl = 300;
-  const Lineage heir = parse_lineage(call.text("lineage").value_or(""));
-  const std::optional<uint64_t> generation = call.integer("generation", 0, INT64_MAX);
-  const std::vector<std::string> urls = call.list("url");
-  const auto is_url = [](const auto& it) {
-    return it.starts_with("http") && it.size() <= kLongestUrl;
-  };
-  if (heir.empty() || !generation || urls.empty() || !std::ranges::all_of(urls, is_url))
-    throw Error(Code::kInvalid,
-                "give the lineage, the generation and a url of the promoted cluster");
-  call.reply(json::object{{"trial", services.cluster.step_down(heir, {*generation, urls})}});
+  call.reply(json::object{{"promoted", services.cluster.promote()}});
 }
 
 void add_node(const Services& services, Call& call) {
@@ -171,11 +157,8 @@ Routes cluster_routes(const Services& services, const os::Tls* tls) {
                      std::bind_front(found, services)}),
       open_in_trial({"POST", "/v1/cluster/resume", taking({{"only_copies"}}), Audience::kAdmin,
                      std::bind_front(resume, services)}),
-      {"POST", "/v1/cluster/promote", taking({{"call_original"}}), Audience::kAdmin,
+      {"POST", "/v1/cluster/promote", no_arguments(), Audience::kAdmin,
        std::bind_front(promote, services)},
-      {"POST", "/v1/cluster/step-down",
-       taking({{"lineage"}, {"generation"}, {"url", Argument::kList}}), Audience::kAdmin,
-       std::bind_front(step_down, services)},
       {"POST", "/v1/cluster/nodes", taking({{"address"}, {"replaces"}}), Audience::kAdmin,
        std::bind_front(add_node, services)},
       {"DELETE", "/v1/cluster/nodes/{id}", no_arguments(), Audience::kAdmin,

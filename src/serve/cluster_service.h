@@ -83,7 +83,7 @@ struct Identity {
   Shared<Machines> machines;
   uint64_t generation = 0;  // It rises whenever the machines change, and at a promotion.
   ledger::TrialBook::Stage stage = {};
-  std::vector<std::string> originals_urls;  // A trial has them, and a leader that is to call them.
+  std::vector<std::string> originals_urls;  // Only a trial has them.
 };
 
 struct ClusterStatus {
@@ -137,11 +137,7 @@ class ClusterService {
   virtual uint32_t protocol() = 0;  // The cluster's level, as far as this node knows.
 
   // Ends a trial, and returns whether there was one.
-  virtual bool promote(bool calls_original) = 0;
-
-  // Makes the cluster a trial if `heir` is a relative that was promoted after it. Returns whether
-  // it is a trial then.
-  virtual bool step_down(const Lineage& heir, const ledger::StepDown& step) = 0;
+  virtual bool promote() = 0;
 
   virtual ClusterStatus status() = 0;  // Answers without a leader too.
   virtual NodeMetrics metrics() = 0;   // This node's.

@@ -18,7 +18,6 @@ REQUESTS = [
     ("POST", "/v1/cluster/nodes?address=127.0.0.1:1"),
     ("POST", "/v1/cluster/expire"),
     ("POST", "/v1/cluster/promote"),
-    ("POST", "/v1/cluster/step-down"),
     *(("GET", f"/v1/{path}") for path in ("networks", "hosts/10.0.0.1", "sensors")),
     ("PUT", "/v1/networks"),
     ("POST", "/v1/hosts"),

@@ -139,67 +139,6 @@ def test_a_take_over_leaves_a_trial_while_the_original_hangs(machines: Machines)
     assert machines.publish(target, "late") == {"early", "late"}
 
 
-@pytest.mark.parametrize("way", ["hung", "stopped", "with keys"])
-def test_an_original_that_comes_back_steps_down(machines: Machines, tmp_path: Path, way: str) -> None:
-    """two_live_clusters. It keeps what it took meanwhile, and its own promotion undoes the step."""
-    keys, has_keys = tmp_path / "keys", way == "with keys"
-    tidecp("keys", "--dir", keys)
-    as_admin = ("--ca-file", keys / "ca.pem", "--token-file", keys / "admin.token") if has_keys else ()
-    admin = Transport((keys / "admin.token").read_text().strip(), keys / "ca.pem") if has_keys else Transport()
-    live, heir = nodes = [machines.make(*("--credentials", keys) * has_keys) for _ in range(2)]
-    for node in nodes:
-        node.url = node.url.replace("http", "https") if has_keys else node.url
-        node.start()
-        tidecp("init", "--url", node.url, *as_admin)
-
-    def put(node: Node, seq: int) -> int:
-        return admin.request("PUT", f"{node.url}/v1/batches/p/{seq}", Workload().batch(seq)).status
-
-    eventually("a batch", lambda: put(live, 0) == 200)
-    tidecp("backup", "--url", live.url, *as_admin, tmp_path / "backup")
-    assert put(live, 1) == 200
-    live.signal(signal.SIGSTOP) if way == "hung" else kill([live])
-    tidecp("restore", "--url", heir.url, *as_admin, tmp_path / "backup", "--take-over", *["--force"] * (way == "hung"))
-    kill([heir], signal.SIGTERM)
-    heir.start()
-    live.signal(signal.SIGCONT) if way == "hung" else live.start()
-    eventually("the original to refuse", lambda: put(live, 1) == 421)
-    assert put(heir, 2) == 200
-    name = admin.get(f"{live.url}/v1/cluster").json()["trial"]["id"]
-    named = admin.with_headers({"Tidecp-Cluster": name})
-    assert named.request("PUT", f"{live.url}/v1/batches/p/2", Workload().batch(2)).status == 421
-    assert "2 batches" in tidecp("backup", "--url", live.url, "--cluster", name, *as_admin, tmp_path / "rest")
-
-    assert heir.url in refusal("promote", "--url", live.url, *as_admin)
-    kill([heir])
-    tidecp("promote", "--url", live.url, *as_admin)
-    heir.start()
-    eventually("the other to refuse", lambda: put(heir, 2) == 421)
-    assert put(live, 3) == 200
-
-
-def test_an_original_that_stepped_down_looks_for_all_nodes_of_its_heir(machines: Machines) -> None:
-    live, backup = backed_up(machines)
-    heirs = machines.found(3)
-    kill([live])
-    tidecp("restore", "--take-over", "--url", heirs[0].url, backup)
-    live.start()
-    eventually("the original to refuse", lambda: status(machines, live) == 421)
-    assert set(machines.describe(live)["trial"]["originals_urls"]) == {it.url for it in heirs}
-
-
-def test_only_a_later_relative_makes_a_cluster_step_down(machines: Machines) -> None:
-    live, backup = backed_up(machines)
-    fork = trial_of(machines, live, backup)
-    tidecp("promote", "--force", "--url", fork.url)
-    original, own = (",".join(machines.describe(it)["lineage"]) for it in (live, fork))
-    for lineage, generation in (original, 1), (own, 2**62), ("1,3", 2**62):
-        query = f"lineage={lineage}&generation={generation}&url={live.url}"
-        assert machines.transport.request("POST", f"{fork.url}/v1/cluster/step-down?{query}").json() == {"trial": False}
-    time.sleep(2.5)  # Two calls' time. The operator saw this original answer, and chose to let both run.
-    assert status(machines, live) == status(machines, fork) == 200
-
-
 def test_a_node_that_slept_through_a_restore_serves_nobody_unnamed(machines: Machines) -> None:
     _, backup = backed_up(machines)
     nodes = machines.found(3)

@@ -6,7 +6,7 @@ from pathlib import Path
 from promises.nemesis import eventually, kill, start
 from promises.workload import FIRST_HOUR
 from support.api import put, rows
-from support.trial import StartCluster, tidecp
+from support.trial import TAKE_OVER, StartCluster, tidecp
 from tidecp import Client
 
 
@@ -19,8 +19,7 @@ def test_neither_a_restore_nor_a_restart_dates_a_batch(start_cluster: StartClust
     kill(original.nodes)
     time.sleep(max(0, latest + 2 - time.time()))
 
-    tidecp("restore", "--url", restored.urls[0], tmp_path / "backup")
-    restored.promote()  # Unlike the command, that does not make the original step down.
+    tidecp("restore", "--url", restored.urls[0], tmp_path / "backup", *TAKE_OVER)
     start(original.nodes)
     clients = [Client(it.urls) for it in (restored, original)]
     eventually("the batch's date", lambda: all(it.sensors()[0]["last_batch"] <= latest for it in clients))

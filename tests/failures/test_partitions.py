@@ -26,7 +26,7 @@ from promises.record import BACKUP_BEGINS, FULL_DISKS, MODES, RESTORED_AT, facto
 from promises.recorder import Load
 from promises.transport import Transport
 from promises.workload import Workload
-from support.trial import TIDECP, Trial, print_logs, tidecp
+from support.trial import TAKE_OVER, TIDECP, Trial, print_logs, tidecp
 
 
 @dataclass(frozen=True)
@@ -456,8 +456,7 @@ class Storm:
         with closing(Cluster(TIDECP, self.cluster.folder / "copy", size, flags, Transport())) as copy:
             copy.up()
             url = copy.urls[0]
-            tidecp("restore", "--url", url, folder)
-            copy.promote()
+            tidecp("restore", *TAKE_OVER, "--url", url, folder)
             self.trial.recorder.note(RESTORED_AT + url)
             eventually("the copy's version", lambda: client.exchange(url, "GET", "/versions/latest").status == 200)
             eventually("the copy's hours", lambda: query(client, CENSUS, lambda: url))

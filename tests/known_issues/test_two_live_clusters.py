@@ -1,11 +1,10 @@
-"""An original that was only out of reach acknowledges batches until the promoted cluster's call reaches it."""
+"""An original that was only out of reach does not learn of a promotion."""
 
 import signal
 from pathlib import Path
 
 import pytest
 
-from promises.nemesis import kill
 from promises.workload import FIRST_HOUR
 from support.api import put, rows
 from support.trial import TAKE_OVER, StartCluster, tidecp
@@ -21,7 +20,6 @@ def test_a_replaced_original_takes_no_batch(start_cluster: StartCluster, tmp_pat
     original.nodes[0].signal(signal.SIGSTOP)
     try:
         tidecp("restore", "--url", restored.urls[0], tmp_path / "backup", *TAKE_OVER)
-        kill(restored.nodes)  # As if they were still cut off from each other.
     finally:
         original.nodes[0].signal(signal.SIGCONT)
     assert put(original, "a/1", rows(5, FIRST_HOUR)).status != 200

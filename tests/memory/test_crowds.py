@@ -85,7 +85,6 @@ REQUESTS: dict[str, Request] = {
     "POST /v1/cluster/nodes": ("/v1/cluster/nodes", None, 400),
     "DELETE /v1/cluster/nodes/{id}": ("/v1/cluster/nodes/99", None, 404),
     "POST /v1/cluster/promote": ("/v1/cluster/promote", None, 200),
-    "POST /v1/cluster/step-down": ("/v1/cluster/step-down?lineage=1&generation=1&url=http://a:1", None, 200),
     "POST /v1/cluster/resume": ("/v1/cluster/resume", None, 200),
     "DELETE /v1/session": ("/v1/session", None, 409),
     "PUT /v1/networks": ("/v1/networks", "TABLE", 200),

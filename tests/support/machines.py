@@ -122,10 +122,9 @@ class Machines:
         tidecp("resume", "--url", nodes[0].url)
 
     def resume_and_promote(self, copies: list[Node]) -> None:
-        """For copies, whose original may be running, or may run again. It is not told to step down."""
+        """For copies, whose original may be running."""
         self.resume(copies)
-        naming = self.transport.with_headers({"Tidecp-Cluster": self.trial_id(copies[0])})
-        eventually("a promotion", lambda: naming.request("POST", f"{copies[0].url}/v1/cluster/promote").status == 200)
+        assert "is live" in tidecp("promote", "--url", copies[0].url, "--force")
 
     def trial_id(self, node: Node) -> str:
         eventually("a trial", lambda: bool(self.describe(node).get("trial")))

@@ -17,7 +17,7 @@ from released.make_unsealed import SCANS
 from support.access import Secured
 from support.api import ask, latest, put
 from support.findings import scan
-from support.trial import StartCluster, tidecp
+from support.trial import TAKE_OVER, StartCluster, tidecp
 from support.upgrade import RELEASED
 
 ARCHIVES = sorted(RELEASED.glob("everything/*.tar.xz"))
@@ -88,8 +88,7 @@ def test_the_folders_open_with_everything(
 
 def test_the_backup_restores_everything(stored: Json, start_cluster: StartCluster, tmp_path: Path) -> None:
     secured = Secured(start_cluster, tmp_path, *stored["settings"])
-    tidecp("restore", *secured.as_admin, tmp_path / "released" / "backup")
-    secured.cluster.promote()
+    tidecp("restore", *TAKE_OVER, *secured.as_admin, tmp_path / "released" / "backup")
     check_everything(secured, stored)
 
 

@@ -6,8 +6,6 @@
 namespace tidecp::ledger {
 namespace {
 
-constexpr int kChangeBits = 20;  // Of a generation.
-
 uint32_t next_branch(uint32_t branch, const std::vector<consensus::Member>& members) {
   std::string text = std::to_string(branch);
   for (const consensus::Member& member : members) text += " " + member.address;
@@ -61,11 +59,9 @@ void LineageBook::note_restore(const Roster& backup, const Roster& own) {
 // The original went on changing after its backup, and earlier trials may have been promoted. Only
 // the clock puts this cluster after them all, so a second outweighs any number of changes.
 void LineageBook::note_promotion(int64_t wall_seconds) {
-  generation =
-      std::max(generation + 1, uint64_t{static_cast<uint32_t>(wall_seconds)} << kChangeBits);
+  generation = std::max(generation + 1, uint64_t{static_cast<uint32_t>(wall_seconds)} << 20);
+  originals_urls.clear();
 }
-
-int64_t LineageBook::promoted_at() const { return static_cast<int64_t>(generation >> kChangeBits); }
 
 void LineageBook::note_fork(const State& state) {
   if (state.roster.protocol() < kLevel7) return;

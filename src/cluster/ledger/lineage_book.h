@@ -32,8 +32,7 @@ struct LineageBook {
   // It is 0 until the cluster goes on at other addresses, where it may be a copy or a trial.
   uint32_t branch = 0;
 
-  // Of the clusters that it was copied or restored from, or that took its place. Promote clears
-  // them.
+  // Of the clusters that it was copied or restored from, since it was last promoted.
   std::vector<std::string> originals_urls;
 
   // Nothing reads these two. They keep the form that release 0.7.0 expects in a snapshot.
@@ -51,7 +50,6 @@ struct LineageBook {
   void note_restore(const Roster& backup, const Roster& own);
 
   void note_promotion(int64_t wall_seconds);
-  int64_t promoted_at() const;
 
   // Call it when the numbers have jumped.
   void note_fork(const State& state);

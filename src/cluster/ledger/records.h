@@ -67,14 +67,15 @@ struct Advance {
 };
 
 // A record is stored by its place in this list, so a new kind goes at the end.
-using Record = std::variant<
-    Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave, Prepare, Retain,
-    Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep, DetailedSurvey, Renumber, SparingAttempt,
-    Sizing, Birth, Charter, Raise, Enrol, PackedSurvey, AddObject, RepairObjects, LoseFragments,
-    FreeObjects, Grant, Revoke, Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload,
-    StageLedger, Restore, RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded,
-    FreeFolded, Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
-    RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks, ClaimSensor, StampSensors, Convert,
-    RevisePatterns, BeginSession, EndSession, ConvertTo, PlanExpiry, Reweigh, TakeOver, StepDown>;
+using Record =
+    std::variant<Found, Boot, Audit, Attempt, Advance, Checkpoint, Discard, Pin, Refuse, Leave,
+                 Prepare, Retain, Unpin, Skip, Survey, Trust, Relieve, PinVersion, Keep,
+                 DetailedSurvey, Renumber, SparingAttempt, Sizing, Birth, Charter, Raise, Enrol,
+                 PackedSurvey, AddObject, RepairObjects, LoseFragments, FreeObjects, Grant, Revoke,
+                 Reinstate, Judge, BeginBackup, BeginRestore, BeginUpload, StageLedger, Restore,
+                 RenewTransfer, EndTransfer, BeginFiling, EndFiling, Repack, HoldFolded, FreeFolded,
+                 Locate, Excuse, StopWidening, Inherit, EndHistory, ModelAll, TurnAway, Imprint,
+                 RefuseFor, NoteBins, Expire, Promote, ReplaceNetworks, ClaimSensor, StampSensors,
+                 Convert, RevisePatterns, BeginSession, EndSession, ConvertTo, PlanExpiry, Reweigh>;
 
 }  // namespace tidecp::ledger

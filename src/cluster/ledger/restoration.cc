@@ -53,7 +53,6 @@ void adapt_history(HistoryBook& history) {
 void keep_own_books(const State& own, State& next) {
   next.founding.settings = own.founding.settings;
   next.expiry = {};
-  if (next.trial.stage == TrialBook::Stage::kPromoted) next.lineage.originals_urls.clear();
   next.lineage.note_restore(next.roster, own.roster);
   next.roster = own.roster;
   next.lone = own.lone;
@@ -183,23 +182,10 @@ void State::on(const Entry& entry, const Restore& restore) {
   review_catalog();
 }
 
-void State::on(const Entry& entry, const Promote& promote) {
-  if (trial.is_trial()) lineage.originals_urls.clear();
-  on(entry, TakeOver{promote.wall_seconds});
-}
-
-void State::on(const Entry& /*entry*/, const TakeOver& take_over) {
+void State::on(const Entry& /*entry*/, const Promote& promote) {
   if (!trial.is_trial()) return;
   trial.stage = TrialBook::Stage::kPromoted;
-  lineage.note_promotion(take_over.wall_seconds);
-}
-
-// The later promotion wins, so one that undoes this step outlasts further calls.
-void State::on(const Entry& /*entry*/, const StepDown& step_down) {
-  if (trial.is_trial() || step_down.generation <= lineage.generation) return;
-  trial.stage = TrialBook::Stage::kReplaced;
-  lineage.generation = step_down.generation;
-  lineage.originals_urls = step_down.urls;
+  lineage.note_promotion(promote.wall_seconds);
 }
 
 }  // namespace tidecp::ledger

@@ -128,8 +128,6 @@ struct State {
   void on(const Entry& entry, const Renumber& renumber);
   void on(const Entry& entry, const Restore& restore);
   void on(const Entry& entry, const Promote& promote);
-  void on(const Entry& entry, const TakeOver& take_over);
-  void on(const Entry& entry, const StepDown& step_down);
 
   void note_level(uint32_t before);
   void mend_for_level9();

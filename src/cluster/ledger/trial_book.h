@@ -13,28 +13,17 @@ struct Promote {
   int64_t wall_seconds = 0;
 };
 
-// The same, for an original that did not answer. The leader then goes on calling it.
-struct TakeOver {
-  int64_t wall_seconds = 0;
-};
-
-// Makes the cluster a trial, since a relative has taken its place.
-struct StepDown {
-  uint64_t generation = 0;  // That relative's.
-  std::vector<std::string> urls;
-};
-
 // The book of whether the cluster serves its original's clients. A restore, or a resume at other
 // addresses, makes it a *trial*, which serves only those who name it. See journal/trials.md.
 struct TrialBook {
   static constexpr Section kSection{.name = "trial", .level = kLevel8};
 
-  enum class Stage : uint8_t { kNeverTrial, kTrial, kPromoted, kReplaced };
+  enum class Stage : uint8_t { kNeverTrial, kTrial, kPromoted };
 
   Stage stage = Stage::kNeverTrial;
   ClusterId copied_as = 0;  // The id of the last resume at other addresses.
 
-  bool is_trial() const { return stage == Stage::kTrial || stage == Stage::kReplaced; }
+  bool is_trial() const { return stage == Stage::kTrial; }
 
   // For the ids in the control log. They bring a copy's trial back after a snapshot that lacks this
   // book.

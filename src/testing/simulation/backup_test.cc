@@ -110,7 +110,7 @@ void promote_under_faults(Cluster& cluster) {
   });
   const auto is_promoted = [&] {
     return !cluster.ask(cluster.any_of(cluster.members()),
-                        [](node::Node& node) { node.services().cluster.promote(false); });
+                        [](node::Node& node) { node.services().cluster.promote(); });
   };
   EXPECT_TRUE(cluster.world().run_until(is_promoted, 120s, 1s));
   cluster.world().run_until([&] { return is_back; }, 10s);
@@ -388,7 +388,7 @@ TEST_F(Transfers, APromotedRestoreInheritsAFolderOfFormat1) {
   restore(link, folder_);
   ASSERT_FALSE(clients().put(0, clients().new_batch("later")).error);
   EXPECT_THROW(back_up(link, folder_), Error);
-  ASSERT_FALSE(cluster().ask(0, [](node::Node& node) { node.services().cluster.promote(false); }));
+  ASSERT_FALSE(cluster().ask(0, [](node::Node& node) { node.services().cluster.promote(); }));
   EXPECT_GT(back_up(link, folder_).manifest.batches, earlier.batches);
   trial_.reset();
 }

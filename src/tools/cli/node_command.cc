@@ -22,7 +22,6 @@
 #include "tools/cli/join.h"
 #include "tools/cli/node_flags.h"
 #include "tools/cli/node_keys.h"
-#include "tools/client/trial.h"
 
 namespace tidecp::cli {
 namespace {
@@ -216,33 +215,6 @@ void start_spilling(const Flags& flags, const node::Options& options, Env& env) 
       []() -> size_t { return allocator_bytes() + tensor::Pages::mapped_bytes(); });
 }
 
-// The leader of a promoted cluster calls its original, which may only have been cut off. It asks
-// one URL at a time. See journal/bugs/two_live_clusters.md.
-[[noreturn]] void call_original(serve::ClusterService& cluster, client::Credentials as_admin,
-                                const std::string& own_url) {
-  constexpr size_t kMostUrls = 32;
-  as_admin.cluster.clear();
-  std::set<std::pair<uint64_t, std::string>> done;  // With the generation.
-  for (size_t turn = 0;; ++turn) {
-    std::this_thread::sleep_for(1s);
-    try {
-      serve::Identity own = cluster.identity();
-      std::vector<std::string>& urls = own.originals_urls;
-      std::erase_if(urls,
-                    [&](const std::string& it) { return done.contains({own.generation, it}); });
-      if (urls.empty() || own.stage != ledger::TrialBook::Stage::kPromoted) continue;
-      const std::string& url = urls[turn % urls.size()];
-      client::Heir heir{own.lineage, own.generation, {own_url}};
-      for (const serve::NodeStatus& it : cluster.status().nodes) {
-        if (!it.url.empty() && it.url != own_url && heir.urls.size() < kMostUrls)
-          heir.urls.push_back(it.url);
-      }
-      if (client::tell_to_step_down(url, as_admin, heir)) done.emplace(own.generation, url);
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the node has no cluster yet.
-    }
-  }
-}
-
 // The pages of libcurl, cjose and what they load, which a simulated node lacks. They return with
 // the first sign-in.
 constexpr double kWebLibraryBytes = 6e6;
@@ -307,8 +279,6 @@ constexpr double kWebLibraryBytes = 6e6;
     server.start();
     spdlog::info("node {} serves {}, and meets its peers at {}", options.self, options.url,
                  address);
-    std::thread(call_original, std::ref(node->services().cluster), join.as_admin, options.url)
-        .detach();
     await_sigterm();
     spdlog::info("handing over its work; SIGINT or a second SIGTERM ends it at once");
     node->hand_over();

@@ -43,8 +43,7 @@ Settings settings_of(const json::value& document) {
 // time.
 Response as_refusal(const Probe& trial) {
   const std::string cause = fmt::format(
-      "{0} leads to a trial, which was restored, copied or replaced: to try it, give --cluster {1} "
-      "or set "
+      "{0} leads to a trial, which was restored or copied: to try it, give --cluster {1} or set "
       "TIDECP_CLUSTER={1}; to make it the live one, run `tidecp promote`",
       trial.url, lineage_text({*trial.trial()}));
   return {421, trial.response.headers,

@@ -60,8 +60,6 @@ std::optional<ClusterId> Probe::trial() const {
   return ids.empty() ? std::nullopt : std::optional(ids.back());
 }
 
-bool Probe::has_leader() const { return field_of(response, "/leader").is_string(); }
-
 std::vector<std::string> Probe::members() const { return of_each_node(response, "url"); }
 
 Credentials Probe::keeping_to(Credentials credentials) const {

@@ -19,8 +19,6 @@ struct Probe {
   // The id of the trial that answered, if one did.
   std::optional<ClusterId> trial() const;
 
-  bool has_leader() const;
-
   // The URLs of the members. Throws kCorrupt unless the answer describes a cluster.
   std::vector<std::string> members() const;
 

@@ -1,11 +1,8 @@
 #include "tools/client/trial.h"
 
-#include <absl/strings/str_join.h>
-
 #include <boost/json.hpp>
 
 #include "base/error.h"
-#include "base/protocol.h"
 #include "tools/client/cluster.h"
 
 namespace tidecp::client {
@@ -32,6 +29,18 @@ bool may_be_original(const Probe& probe, const Lineage& trial) {
   return kin != Kinship::kForeign && kin != Kinship::kSame;
 }
 
+// Says at which of these URLs the original of the cluster with this lineage may still be running.
+std::optional<std::string> sign_of_original(const std::vector<std::string>& urls,
+                                            const Credentials& credentials, const Lineage& heir) {
+  for (const Probe& probe : probe_whoever(urls, credentials)) {
+    if (!may_be_original(probe, heir)) continue;
+    return fmt::format(
+        "{} still answers at {}",
+        probe.lineage().empty() ? "something that may be its original" : "its original", probe.url);
+  }
+  return {};
+}
+
 }  // namespace
 
 Credentials naming_trial(const std::vector<std::string>& urls, Credentials credentials) {
@@ -54,41 +63,18 @@ bool promote(const std::vector<std::string>& urls, const Credentials& credential
   const json::value document = cluster.describe();
   const json::value& trial = document.at("trial");
   if (trial.is_null()) return false;
-  auto suspects = json::value_to<std::vector<std::string>>(trial.at("originals_urls"));
-  suspects.insert(suspects.end(), urls.begin(), urls.end());
-  bool lets_both_run = false;
-  std::set<std::string> answering;
-  for (const Probe& probe : probe_whoever(suspects, credentials)) {
-    if (!may_be_original(probe, cluster.lineage())) continue;
-    if (probe.response.status == 200) answering.insert(probe.url);
-    lets_both_run |=
-        probe.has_leader() || 2 * answering.size() > trial.at("originals_urls").as_array().size();
-    if (is_forced) continue;
-    throw Error(Code::kConflict,
-                "the cluster stays a trial, since {} still answers at {}: stop that and run "
-                "`tidecp promote`, or add --force",
-                probe.lineage().empty() ? "something that may be its original" : "its original",
-                probe.url);
+  if (!is_forced) {
+    auto suspects = json::value_to<std::vector<std::string>>(trial.at("originals_urls"));
+    suspects.insert(suspects.end(), urls.begin(), urls.end());
+    if (const auto sign = sign_of_original(suspects, credentials, cluster.lineage())) {
+      throw Error(Code::kConflict,
+                  "the cluster stays a trial, since {}: stop that and run `tidecp promote`, or add "
+                  "--force to let both run",
+                  *sign);
+    }
   }
-  const bool calls = !lets_both_run && document.at("protocol").to_number<uint32_t>() >= kLevel9;
-  cluster.ask([&](Connection& node) {
-    return node.post(calls ? "/v1/cluster/promote?call_original=true" : "/v1/cluster/promote");
-  });
+  cluster.ask([](Connection& node) { return node.post("/v1/cluster/promote"); });
   return true;
-}
-
-// It looks first, so that no other cluster gets a request to change.
-bool tell_to_step_down(const std::string& url, const Credentials& credentials,
-                       const Heir& heir) try {
-  const Probe probe = probe_whoever({url}, credentials).front();
-  if (probe.response.status != 200) return false;
-  if (!may_be_original(probe, heir.lineage)) return true;
-  const std::string target = fmt::format("/v1/cluster/step-down?lineage={}&generation={}&url={}",
-                                         lineage_text(heir.lineage), heir.generation,
-                                         percent_encode(absl::StrJoin(heir.urls, ",")));
-  return Connection(url, credentials, kAnswerLimit).post(target).status == 200;
-} catch (const Error&) {
-  return false;
 }
 
 }  // namespace tidecp::client

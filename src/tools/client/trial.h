@@ -11,19 +11,7 @@ namespace tidecp::client {
 Credentials naming_trial(const std::vector<std::string>& urls, Credentials credentials);
 
 // Returns false if the cluster is no trial. Unless `is_forced`, it throws kConflict while a node of
-// the original answers, at its URL in the backup or the copied folders, or at one of `urls`. An
-// original that answers with a leader or a majority is left running. Any other is told to step
-// down.
+// the original answers, at its URL in the backup or the copied folders, or at one of `urls`.
 bool promote(const std::vector<std::string>& urls, const Credentials& credentials, bool is_forced);
-
-// A promoted cluster.
-struct Heir {
-  Lineage lineage;
-  uint64_t generation = 0;
-  std::vector<std::string> urls;  // Of some members.
-};
-
-// Returns whether it is done with that URL: the original has heard, or another cluster answers.
-bool tell_to_step_down(const std::string& url, const Credentials& credentials, const Heir& heir);
 
 }  // namespace tidecp::client
