@@ -125,3 +125,22 @@ A model that wrote none of the changes read every test that was changed, moved o
 | `test_trusts_a_renewed_certificate…`, `backup_test.cc`, and the rest | A tab is cleared, a signature changed, or tests were only added. |
 
 `Untidy/PromiseTest.ParallelRunsKeepTheBounds` is still skipped.
+
+### After the second review
+
+The same reader went on to 02b997d9. All four tests are mended:
+
+- 6101 must reach 97% again, and `classic` 78 has a floor of 98%. There had been no regression: by its author's rerun, the 96.8% came from two threads, and the test's own command gives 98.7%.
+- `FixedCosts` has a case with the default spacing, on nine nodes only.
+- The expected failure of two live clusters is back. Stepping down was taken out, and its tests with it.
+- The briefly slow node must halve the number of versions.
+
+The old Argus input has a test too. These changed meanwhile:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_flow_counts_once_though_each_routers_log…` | It was expected to fail, and now passes on other rows. The second follower's copy is stored as unsure, where the old test wanted no row. | Looser, as the design doubts a copy and does not drop it. The count is still exact. Busy followers have a new expected failure. |
+| `Balancing.RandomWeightsAreFollowed` | The shares that it expects are capped at 1.5 times an even one. | The same tolerances. It repeats the product's formula, but a new test has figures by hand. |
+| `Teams.HubsPassOnSmallExchanges…` | Exactly 308 messages, from at most 300. | The count follows from 12 hubs, and is now exact. |
+| `PromiseTest` | A further route, and an expected failure. | Stricter. Parallel runs on untidy feeds are still skipped. |
+| Mocks of a node, in four tests and two benchmarks | They give all the fields that clients now require. | No assertion changed. The reader made this change, so nobody else has read it. |
