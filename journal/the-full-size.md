@@ -76,3 +76,35 @@ The columns are as in [the earlier tables](where-the-time-goes.md#phases). The m
 - **The log's room was [sized by the root's cells](bugs/log_sized_by_the_roots_share.md),** and the root had half to two thirds of an even share. So saves came too early, and wrote 194 GB of unsealed bins beside 167 GB of sealed ones. From the fifth hour on, admissions waited for them.
 - **Senders drifted apart** by up to a sixth, which is more than an hour of the stream. So two or three bins were open at once.
 - **The refresh at 9.9 billion cells took almost as long as that at 31.9.** It ran beside a seal, and then solved the hosts three times.
+
+That build also skipped a pass over the destinations after a lift, which [was unsound](passes-of-a-refresh.md), and is gone.
+
+### The feed
+
+One more machine then sent 1.5M entries/s for 600 s, with 400 readers. The feed held two full surveys, an hour's end, the seal of that hour, and an expiry with its refresh. **It passed its audit, with no refusal.** The audit took six minutes.
+
+| | It took | Target | The limit |
+|---|---|---|---|
+| Freshness | p50 0.71 s, **p99 1.52 s**, worst 2.45 s | p99 1.5 s | 0.07 s |
+| An acknowledgement | p50 0.41 s, p99 0.86 s | | 0.01 s |
+| A read | p50 34 ms, p99 101 ms | | 6 ms |
+| The expiry's refresh, at 28 billion cells | 38 s, with no lift | | 13 s |
+| Busy cores, of 192 | 43.5, of which 70% in the background | | 0.7 |
+
+| Phase of the feed | Runs | Half done, ms | 90% | The last | The last, p99 | Computing | Sending | Disk | Waiting for other nodes | Own work of the busiest and the median node, ms |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Waiting for the next step | 1,269 | 255 | 259 | 267 | 678 | 0% | 0% | 0% | 98% | 3, 0 |
+| Delivery | 972 | 29 | 34 | 42 | 135 | 10% | 2% | 0% | 73% | 26, 1 |
+| Apply | 972 | 8 | 19 | 47 | 279 | 44% | 0% | 1% | 0% | 41, 8 |
+| The model's step | 972 | 238 | 242 | 247 | 702 | 12% | 1% | 0% | 85% | 93, 22 |
+| Merge | 972 | 5 | 13 | 31 | 114 | 40% | 0% | 0% | 0% | 24, 5 |
+| A check, beside the rounds | 12 | 1,400 | 1,405 | 1,420 | 3,972 | 46% | 0% | 0% | 54% | 1,145, 654 |
+| A flush, or a check of its hosts | 10 | 2,961 | 2,965 | 2,972 | 9,835 | 25% | 1% | 0% | 73% | 1,831, 761 |
+| A quick survey | 286 | 522 | 529 | 548 | 727 | 27% | 0% | 1% | 71% | 438, 137 |
+| A save, or a part of one | 5 | 12,079 | 12,085 | 12,093 | 54,198 | 22% | 1% | 1% | 77% | 7,827, 2,699 |
+
+The median machine was idle for 69%. Node 8 was last in a third of the applies, and in writing the seal. The load had given it one of the largest shares, and in the feed it was the busiest machine. No weight changed then, since a move of sealed cells is dear.
+
+**The model's step is still mostly waiting.** It took 247 ms, where 0.8.0 took 363 on a tensor a third as large, and on worse machines. So this run does not show what [hubs](hubs.md) gain. None of the three stalls of the smaller run came again, but a node also had only a quarter of that run's rate.
+
+**A core's lead was again not collected.** During the audit a core led by 1.35 allowances, and its lift on all cells gained nothing, in a refresh of 129 s. We take such a lead for the core's noise. No refit has been run at this size, so that is not shown.
