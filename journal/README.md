@@ -15,6 +15,7 @@ Each page has one decision: the problem, every option with its numbers, and what
 - [A day of the full feed](a-day-of-the-feed.md)
 - [Thirty billion nonzeros on 64 cores](full-load.md)
 - [The full load at a tenth of its size](rehearsal.md)
+- [The figures of release 0.8.0](figures-of-0.8.0.md)
 - [The figures of release 0.6.0](figures-of-0.6.0.md)
 - [The figures of releases 0.4.0 and 0.5.0](figures-of-0.4.0.md)
 - [The figures of release 0.3.0](figures-of-0.3.0.md)

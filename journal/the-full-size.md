@@ -108,3 +108,19 @@ The median machine was idle for 69%. Node 8 was last in a third of the applies, 
 **The model's step is still mostly waiting.** It took 247 ms, where 0.8.0 took 363 on a tensor a third as large, and on worse machines. So this run does not show what [hubs](hubs.md) gain. None of the three stalls of the smaller run came again, but a node also had only a quarter of that run's rate.
 
 **A core's lead was again not collected.** During the audit a core led by 1.35 allowances, and its lift on all cells gained nothing, in a refresh of 129 s. We take such a lead for the core's noise. No refit has been run at this size, so that is not shown.
+
+## One machine
+
+29f7824e and this work ran in turn, three times each, on 32 cores. The newer benchmark drove both, and every run passed its audit. [The manual](../docs/performance.md) has the last comparison, of 49ad20da on a quiet host. This earlier one, of 7dc6420e, met a host that withheld 70 to 1,100 s of processor time from a run.
+
+| | 0.8.0 | 7dc6420e |
+|---|---|---|
+| `--nodes 3 --window 80M`: thousands of entries/s a core | 159, 145, 211 | 158, 169, 177 |
+| Its p99, s | 5.8, 4.6, 1.0 | 8.0, 1.1, 1.3 |
+| `--nodes 9 --preload 10M --rate 1M`: p99, s | 4.1, 3.2, 2.0 | 3.6, 1.6, 3.6 |
+
+**We read that as a gain of 6%, and it was the host's noise.** On the quiet host a core does 0.88 of 0.8.0's work, where the target was 1.5. The p99s of 3 to 6 s that we set out to mend did not show there in either release, so they are mostly a busy host's.
+
+The fixes of the 2% and of the hosts' rows had cost 8 to 12%, and those of patterns more. Fewer passes and fewer decodings won some of that back, and versions that come more often spent some again. We have no profile of both releases on the quiet host, so those parts are not measured. In one profile on a busy machine, refreshes and checks of hosts were 514 of 3,300 ns an entry. So even free refreshes would not reach the target, and no other stage is much larger.
+
+A first `ingest` of 72 hours of one real host, on three nodes of one thread, took 7.0 to 7.7 s for 0.8.0's 7.1 to 7.6. With nonnegative factors it took 16.9 to 19.2 s for 16.6 to 19.3.
