@@ -109,6 +109,27 @@ The median machine was idle for 69%. Node 8 was last in a third of the applies, 
 
 **A core's lead was again not collected.** During the audit a core led by 1.35 allowances, and its lift on all cells gained nothing, in a refresh of 129 s. We take such a lead for the core's noise. No refit has been run at this size, so that is not shown.
 
+### A second load was no faster
+
+We expected the mended room of the log to save six minutes, and loaded the same machines again with 02b997d9 and seed 270205. **It was behind the first, and we ended it after 1,240 s,** with 36.8 of its 45.1 billion entries acknowledged. The first had 40 billion by then. It had no audit. Both runs together took 217 core-hours.
+
+| | The first | The second |
+|---|---|---|
+| The refreshes before the last | 42 s, and 119 s at 9.9 billion cells | 40 s, and 102 s at 8.4 billion |
+| Entries after about 890 s | 32 billion | 31 billion |
+| Saves that sealed a bin | 65 to 156 s each | 96 to 180 s each |
+
+- **A seal takes longer than the next bin takes to arrive.** It writes, codes and checks in a row, and each part awaits the slowest machine. Beside it the same save writes up to 25 GB of bins that are not yet closed. So admissions still wait for saves, and the log's room was only a part of the cause.
+- **A machine became slow after its cells were sealed.** Node 11's weight went from 132 to 80 and then to 44, while its host took 26% of its time. It was last in 35% of the applies. Sealed cells were still being moved six minutes later, and one hand-over held the rounds for 51 s, of which 49 were the root's own work. We did not trace that. The load fell to 17M entries/s, so that move had not paid.
+
+## What stands in the way
+
+| Target | Measured | In the way |
+|---|---|---|
+| The load in 20 minutes | 27, and more | Storing alone is 15 minutes, and the refreshes 5. So saves and moves must cost nothing. A seal would have to overlap its three parts, and weights should stay as they are once a load has sealed cells |
+| A refresh of 8 billion cells in 30 s | 102 to 119 s | Both had a lift, and the first ran beside a seal. A refresh of 28 billion with no lift took 38 s. In the last of the load the busiest node worked for 108 s, and the median one for 67 |
+| A p99 of 1.5 s | 1.52 s | The model's step has a p99 of 0.7 s, of which nearly all is waiting, and versions are 0.6 s apart |
+
 ## One machine
 
 29f7824e and this work ran in turn, three times each, on 32 cores. The newer benchmark drove both, and every run passed its audit. [The manual](../docs/performance.md) has the last comparison, of 49ad20da on a quiet host. This earlier one, of 7dc6420e, met a host that withheld 70 to 1,100 s of processor time from a run.
